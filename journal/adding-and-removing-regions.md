@@ -78,3 +78,4 @@ A plain write pays one more byte on each letter, and a few tests of bits for eac
 
 - An addition restarts every node. With hundreds in a region that takes longer than the copy.
 - A cluster of three cannot replace a dead region by another name in one go.
+- The number of shards is still fixed.

@@ -53,6 +53,3 @@ A mark in the stream alone would be lost in a gap. So an erasure leaves a tombst
 - The cost of following was first to be measured as the nodes' CPU with and without it. Three runs without it differed by a fifth, so it is read from a profile instead. That leaves out the collector's share of its garbage.
 - A partition that the log has changed goes through a store in memory, for 8 µs. That makes a log of 500,000 one-key partitions 18 times slower to read than their copy. It is still faster than a cluster takes them.
 - One user's restore reads all of their shard's log since its copy. Merging old segments into sorted runs would bound that, and was not built.
-- A backup of 0.3 GB to S3 seemed to take two seconds for each shard. Timing each request showed one that took 13 s instead: a new SeaweedFS holds a write until it has run for 15 s. The benchmark now waits that out first, and gives 46 MB/s in place of 21.
-- A copy used to seal a run only once the last was stored. It now stores two at once, in the same buffers. On three cores that took 0.3 GB to S3 from 5.7 to 5.1 s, in one run each.
-- A shard of 52 MB is read in about 0.3 s, and its last run then takes as long again to seal and store. With one shard at a time, nothing is read meanwhile, so small shards stay under 100 MB/s. The next copy could begin then, for twice the memory. That was not built, as four run at once by default, and a large shard would gain nothing.

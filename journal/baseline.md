@@ -65,14 +65,3 @@ These are single runs of 10 s, so they only bracket it.
 So the baseline's is 300,000 to 400,000 on this machine, and the later commit's 400,000 to 500,000. No run refused anything or gave a wrong answer: every miss was on latency.
 
 Most of the cost does not grow with load. `09504f5` takes 9.2 cores at 110,000 operations a second, and 13.3 at 600,000.
-
-## Against `99b6c007`, the release after v0.6.0
-
-These ran for 8 s at 400,000 operations a second, straight after the preload. Nothing was refused, and no answer was wrong.
-
-| Commit | Operations per core-second | Write p99, ms | Read p99, ms | Passed |
-|---|---|---|---|---|
-| `9a6d22a` | 26,185, 29,776, 29,428 | 106.6, 77.3, 89.0 | 19.1, 6.2, 28.3 | 1 of 3 |
-| `99b6c007` | 52,885, 66,616, 60,600 | 82.0, 71.4, 72.1 | 10.5, 3.7, 4.9 | 2 of 3 |
-
-By the medians, a core does 2.1 times the work. The baseline's two misses are partly its generator's, which was 15 and 25 ms late at p99. The hypervisor took about 1.2 cores in the baseline's first run, and at most 0.2 in the other five.

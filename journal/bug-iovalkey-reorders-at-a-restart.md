@@ -16,7 +16,3 @@
 **Why a node cannot mend it.** The requests reach the next node in the wrong order, on one connection, and with no mark. The first node cannot close with none on its way, as the client does not wait for replies. If it ran those that came after its close, they would run twice. `MOVED` makes the gap shorter, but has it too, as the last row shows.
 
 **Test.** `clients/restart_reorders_iovalkey_writes.py` is expected to fail, though some runs pass. It takes `--valkey`.
-
-## With cluster ports
-
-The script passed once [redirects kept their place](redirects-keep-their-place.md). On a crowded host it has since failed in both of two runs, with 42 of 30,555 and 2 of 18,730 writes overtaken. None was lost or ran twice. A copy that traces the client, and keeps nodes down for 2 s in place of 7, had 0 of 13,876, so the cause is not known. Nor is it known whether a later change brought it back. A guess: a busy client or node gets requests in clumps, and only one that arrives by itself is redirected.

@@ -35,13 +35,3 @@ After a power cut, the checker had ten answers of 2.0 to 2.2 s from one node, fo
 For a second after a reactor has stalled, it now asks the kernel when each socket's last input came, and takes that off the call's time. Asking always would cost every request a system call. A connection that went on sending through the stall gains nothing, as only its newest input has a date. `TestAStallCountsAgainstTheRequestsThatLayInTheSocket` shows it.
 
 At first that also counted waits that the node had excused, such as a patient client's behind its own blocking command. After any stall of 20 ms, such a request could lose a second of its time. The age now stops at the last excuse: see `TestAStallCountsNoTimeThatWasExcused`.
-
-## Time in the line for a turn
-
-Under overload a connection [waited up to 570 ms](shedding.md#readers-go-first) for each turn, while every pass of its reactor was short. So nothing counted as a stall. A request lost that time twice: before it was dated, and again after its call had ended.
-
-- That wait now counts against whatever the turn reads. It errs early, as some of that came later. See `TestAWaitForItsConnectionsTurnCountsAgainstARequest`.
-- A call that has taken 1.3 s moves its connection to the head of the line as it ends.
-- A connection's first input is always dated by the kernel, as it may have waited to be accepted. The checker had one answer of 2.4 s, to a request sent 0.2 s after its node's start. We do not know that this was its cause.
-
-Twelve nodes that start together on one processor are as late as before: 2.1 s without these changes, and 2.4 with them, in one run each.

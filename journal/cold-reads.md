@@ -60,7 +60,7 @@ This was also why three million orders took five minutes to preload. Each is fou
 
 ## At full rate: still a miss
 
-We made four runs of `orders.json` at 400,000 on 32 cores. v0.6.0, with 160 MiB, had refused 23% of reads at 72 µs an operation. With 96 MiB and the page cache, the better run refused none, at 50 µs, and read the disk 0.02 times an operation. It missed both p99s. Without the page cache a third of reads are still refused, at 0.12 to 0.14 reads an operation.
+[The manual](../docs/performance.md#order-history) has four runs of `orders.json` at 400,000 on 32 cores. v0.6.0, with 160 MiB, had refused 23% of reads at 72 µs an operation. With 96 MiB and the page cache, the better run refused none, at 50 µs, and read the disk 0.02 times an operation. It missed both p99s. Without the page cache a third of reads are still refused, at 0.12 to 0.14 reads an operation.
 
 - The preload fell only from 318 to 218 s, and now fills 22 cores. So the serial loads had hidden a second limit: twelve copies each compress an order three times, and collect it.
 - Collections took 16 to 21% of the CPU. Two entries in three are dead, and each is decoded and looked up before that is known.
@@ -94,41 +94,3 @@ The runs alternated on 32 cores, with 50,000 users and 96 MiB a node. They share
 On two regions with a quarter of the data and memory, on eight cores of a busy host, one run at 100,000 passed, at 33,600 operations a core. Kvrocks missed both p99s there, at 23,300, and did 28,400 at 140,000. So the aim of twice Kvrocks is missed too.
 
 Without the page cache the one disk was asked for 54,000 reads of history a second, and a sync took 7 ms. The restarted nodes never became warm, and made 33,000 lookups a second in Pebble. The smaller cluster, with 17,000 such reads, refused nothing, at p99s of 93 and 19 ms.
-
-## Decoding waited for memory
-
-These trials had two regions, 16,000 users and 32 MiB a node, at 25,000 to 45,000 operations a second on three cores of a busy host. Reading old orders was a tenth of the nodes' CPU, and over half of that was decoding. Huffman's codes took 4 µs an order. Each lookup in their table of 4 KiB depends on the last, and other requests had pushed it out of the processor's cache, so its 64 lines came from memory one by one.
-
-huff0 does not give access to its table. So the codes are now decoded with a table of our own, which is loaded ahead together with the dictionary, once for each request. The two ways took turns every 134 ms within one run of 40 s, since separate runs differed by more than the gain.
-
-| Trial | Before | After | Verdict |
-|---|--:|--:|---|
-| Load the tables ahead: seconds of decoding, with that loading | 2.22 | 1.46 | Kept. It is 2% of all CPU. |
-| Copy only the entry from the page cache, and not its blocks: seconds | 0.72 | 0.83 | Dropped. The system calls are the cost. |
-| Give orders four parts of the cache, not one: reads of the disk an operation | 0.107 | 0.101 | Dropped. Lookups of other keys rose from 0.001 to 0.010. |
-| Cache no order that was read as part of a page: the same | 0.107 | 0.109 | Dropped. |
-
-The last two are single runs without the page cache. `MGET` also grew its reply by a quarter at a time, which made up to a quarter of all allocated bytes. It now guesses the whole from its first value.
-
-A read of the device still runs its request three times, which we had taken for the main cost. The middle run, which could be left out, is about 1% of the CPU without the page cache, and nothing with it. Leaving it out means that a store's read set travels with a call through the router, so we did not.
-
-## At full rate again
-
-[The manual](../docs/performance.md#order-history) has the runs. With the page cache both passed, at 32,000 operations a core where there had been 24,000. Without it nothing was refused, and both p99s were missed by under a millisecond. Little of that is due to the decoder. The generator had enough workers, and the nodes had neither just restarted nor just been loaded. So the 39% of refusals above may still happen to nodes that restart under full load without a page cache: we did not repeat that.
-
-These are shares of a profile with the page cache.
-
-| Work | Share |
-|---|--:|
-| Checkpoints | 12% |
-| Reading old orders, half of it decoding | 9% |
-| Merges | 9% |
-| Collections, two fifths of it counting what is dead | 8% |
-| Applying writes | 7% |
-| Sending on sockets | 7% |
-
-So what separates this workload from the reference is mostly what twelve copies do to store three versions of each order, and no longer what one copy does to read it.
-
-The build of those runs gave lists 6 parts of the cache and members 3, where the release has 8 and 1. We had guessed that the indexes of orders were being evicted, as a small cluster spent 6% of its CPU on lookups. Counting them by kind showed that next to none were of members: `ONCE` ids from earlier runs had taken a quarter of that cluster's cache, and carts and lists no longer fitted. With 6 and 3 it made twice the lookups, so we kept the old parts. The runs at full rate made under 50 lookups a second with the page cache, so we expect the parts to matter little there.
-
-Beside Kvrocks, the aim of twice the work for a core was met in one of two turns, and only by comparing each store's highest passing rate. A round of replication has a fixed cost, so Homestead's work for a core rises with the rate, while Kvrocks's hardly does. With little data and 20,000 operations a second, Kvrocks was ahead, at 18,100 and 21,000 against 13,400 and 14,500. Homestead's first turn came soonest after its preload, and was its worst.

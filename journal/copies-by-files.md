@@ -38,15 +38,6 @@ The price is that a file's dead entries travel too. So a replica that is short o
 
 So three cost writes 4 ms, on one disk that all six nodes shared, and one misses the two hours. The commit "Rebuild a replica from its leader's files" has one at a time.
 
-A later build ran once with each size, while a store was being loaded on the same disk. Its start had no page cache.
-
-| On each node | Start | Rebuild | p99s meanwhile, ms |
-|---|--:|--:|---|
-| 1.0 GB | 0.43 s | 4.0 s | 7.2; 78.0 |
-| 4.1 GB | 0.45 s | 11.2 s | 5.7; 77.6 |
-
-At the second rate 2 TB take 91 minutes. The five seconds before the smaller cluster's wipe missed, at 38 and 153 ms, while twelve more nodes were running on that disk. The store's own benchmark reached 15 GB, but not 30 in the 450 s that it was given.
-
 ## Resuming
 
 [Going on from a newer snapshot](copies.md#resuming) had been rejected, as the data would be of no one moment. With files there is no need to. A sealed file never changes, so the receiver keeps each whole one, and names them when it asks for a new snapshot. Only the keys go again, which are a tenth of the bytes.

@@ -73,4 +73,4 @@ The p99 was over 80 ms before any copy began, and rose by 20 ms or more in every
 
 An emptied region took 0.24 s for each shard, however small, and however many nodes it had. A link got a second copy only after 2 s of spare room, and a short copy is over before then.
 
-Starting with several turns would put several large copies on a thin link, where none can be taken back. So turns are earned instead. A copy that ends within 2 s, with no queue behind its last answer, and [without filling its link](bug-full-links-earned-turns.md), gives its node one more turn on that link, up to eight, and lets one more node begin. Both double in each round: 250 nodes have turns after eight. In the simulation, 23 copies to three nodes took 0.4 s from the first, against 3.4 s.
+Starting with several turns would put several large copies on a thin link, where none can be taken back. So turns are earned instead. A copy that ends within 2 s, with no queue behind its last answer, gives its node one more turn on that link, up to eight, and lets one more node begin. Both double in each round: 250 nodes have turns after eight. In the simulation, 23 copies to three nodes took 0.4 s from the first, against 3.4 s.

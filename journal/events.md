@@ -74,28 +74,6 @@ The reference workload at 400,000 operations a second, with neither feature in u
 
 In the profile at 40,000, half of what remained was checkpoints, as a feed's entries never overwrite each other, and half of that was settling the patches of trees' inner pages. Appending a feed's leaves to the history files, which are written once, is the next step.
 
-### A second attempt
-
-At 40,000 writes a second, a profile with the feed, less one without, came to this:
-
-| Part of what a feed adds | Share |
-|---|--:|
-| Applying its entries on twelve replicas, mostly the kernel clearing new pages for them | 30% |
-| The commands: logging, appending, reading and acknowledging | 17% |
-| Checkpoints, of which the plain load made none | 12% |
-| Sockets | 11% |
-| The log's files | 10% |
-| The pump, and every replica's pass over the events | 10% |
-| The collector and the rest | 10% |
-
-Four small changes followed, and were timed only together. A pump that serves eight streams or more gathers for 160 ms. Events are coded without package `wire`. A batch is built in one buffer. And a command reuses its tree's last leaf, and its buffers for pages. On 32 cores at 100,000 writes a second, a feed added 3.3 and 5.5 cores before, and 2.8 and 3.0 after. The longer batches add 40 ms to a delivery's median.
-
-That is 60% more, and the target of 15% would be 0.7 cores. Larger stored entries cannot get there, as a batch already is a few large leaves, and what remains goes by the byte. A value of 100 bytes adds about 300 to the logs of each of twelve replicas, once as an event and once in its leaf. That is 360 MB a second, and a restore, which does nothing but store bytes, takes a core for each 100. Only serving readers straight from the logs would avoid it, at the price in the table above. Compressing events along with effects would save their half. It was not tried.
-
-### The disk for a million transfers
-
-`TestTransfersOutliveFaultsAndRestores -transfers 1000000` peaks at 9.6 GiB. The twelve logs take 4.6 GiB, and stop growing within the first minute. The data is 410 bytes a transfer in each of twelve copies, with its five entries in the feed and its `ONCE` id. The backup is 0.4 GiB. The test also used to keep each cluster's folders while it restored into the next.
-
 ## A seed that catches up slowly
 
 Seed 258 of `TestEventsUnderFaults` once left us-west 81 of a lane's 798 entries behind after 30 s. A cell has one fetch under way for each lane, which that seed's tiny batches held to 1,024 bytes, over a round trip of 70 ms. That is 15 KB a second, which is too little to overtake the market, as that goes on trading while the fault's script waits. Nothing was stuck. Six more seconds did not help, but with the market stopped for the wait, the seed passes. About one seed in a few hundred draws such a case, and the test is unchanged.

@@ -56,10 +56,6 @@ The disks have 54%, and not half. These shards are of 45 MB, so the file that is
 
 The last row is a miss. Under 30 of 70,000 reads went to the bucket, but replies stay in order, so each held up its whole pipeline. For any read to stay local after any node's death, everything needs two copies on disks, which is two thirds, or parity across members.
 
-Later runs had larger shards. `run.py shares`, with 3,500 users in one shard that had been saved, left 48.3% on the disks for noise and 49.4% for JSON. `run.py bucket` with 20,000 users, straight after their load, left about 51%, as some tables had yet to be merged. Its pipelined read p99 with a node dead was 102 ms, from 236 reads of the bucket, and 3.3 ms without pipelines. A region's death read nothing from the bucket, but its takeover raised the read p99 of those 8 s to 356 ms.
-
-We thought of refusing a pipelined read that needs the bucket, and fetching its order for the retry. That would spare the replies behind it, but it turns a slow answer into an error, which most clients do not retry.
-
 ## Wrong turns
 
 - A bucket that had failed for ten minutes at first counted as damage, so that a cell would heal by itself. But then an outage of S3 and one dead node would freeze a cell for hours, to copy what was not lost. It now waits, and says why.

@@ -30,8 +30,6 @@ A write draws an idle partition to the writer's region, and so does a plain read
 
 Five million keys were copied at 83,000 a second on eight cores that also ran twelve nodes and Valkey, and one million at 28,000 on three. So the rate follows the cores, at about 100 µs a key for all twelve replicas. A profile gives the import itself a tenth of that. Asking whether a name is taken with a plain `EXISTS`, and not inside `HS.DO`, took its CPU from 102 to 89 s, and the rate to 88,000 (one run each). The target of 100,000 a second was not reached on eight cores.
 
-On 20 cores it reached 87,000 to 99,000, and on 32 it reached 90,000, with most of them idle. Each of 32 workers takes a third of a second over a batch, so batches of 1,000 keys allow no more. As a check, batches of 100 gave 9,777 a second. They now have up to 4,000. On three cores, which the nodes fill, that gave 15,100 against 14,200. The one run on 32 cores was cut off before it printed anything, so the new limit is not known.
-
 ## The format
 
 `hdt3213/rdb` was not to be had, and RedisShake's parser is internal and panics on bad input. `RESTORE` takes its payload from clients, so every length is checked against the input that is left, and everything that expands is charged to a budget. Files saved by Redis 6.2, 7.2 and 8.8 and by Valkey 9.1 are test data. The encodings of later Redis releases (templated hashes, released stream entries) follow RedisShake's description, and have met no real server.

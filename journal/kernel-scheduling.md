@@ -35,23 +35,3 @@ A build changed its settings every 12 s, on all nodes at once, through 200 s of 
 Only the limit on reactors clearly differs from the rest, and it is worse. An idle thread can also hold a slot's lock while it starves, so that class would need a large gain to be worth having. The trial says nothing about latency below saturation, and threads were not pinned.
 
 What remains is to use less processor time, and to spread compactions out.
-
-## Fewer packets, and pinned threads
-
-A node on these machines sends some 11,000 packets a second, of which 4,500 are frames to peers, and the software network turns each into five. Their kernel also keeps woken threads on few cores. Two more trials switched settings every 12 s, on the same twelve machines with 10 million users. Each setting had two or three turns in each phase.
-
-| Setting | Peak: cores | Frames a second | Median wait beyond the trip, ms | Burst: refusals a second on each node | Median commit, ms |
-|---|--:|--:|--:|--:|--:|
-| As it is | 1.25 | 3,200 | 18 | 5,000 | 19 |
-| Every reactor pauses for up to 1 ms | 1.15 | 2,600 | 21 | 4,200 | 20 |
-| A pass every 2 ms | 1.07 | 1,900 | 23 | 7,000 | 21 |
-| Beats 12 ms wider | 1.19 | 2,300 | 18 | 4,500 | 18 |
-| Those beats, and a pass every 4 ms | 0.89 | 1,300 | 41 | 9,700 | 21 |
-| Second trial, with [evenly paced checkpoints](pacing-upkeep.md): as it is | 1.29 | 3,000 | 22 | 5,400 | 20 |
-| Each reactor pinned to a core | 1.28 | 3,000 | 19 | 4,500 | 16 |
-| The generator sends every 4 ms, not every 1 ms | 1.30 | 2,900 | 20 | 2,600 | 18 |
-| Both | 1.28 | 3,100 | 20 | 2,400 | 13 |
-
-Fewer passes save processor time, but lose more in latency and throughput. Pinning gains a little here, and would lose much wherever nodes share cores. Larger batches from the generator help most, but would only flatter the result, so it keeps its 1 ms.
-
-The machines themselves differed more than any setting did. Under the same burst, one node took 1.6 cores and refused nothing, while another took 2.1 and refused throughout.

@@ -67,25 +67,7 @@ Each applies once in a spell without a leader, so a member that cannot win holds
 | The same | `history.json`, 8,000 users | 18,000 | Three. Two had no fault near them. In the third the erased node returned: writes 81 ms, reads 13. |
 | 32 | `shop.json` | 120,000 | Three. One had no fault near it. Two followed the erased node's return: reads just over 10 ms, and writes just over 80. |
 
-The script also counts the second before the first fault, which the table leaves out. It was slow in the last three rows, [for reasons found later](#the-slow-first-second). On 32 cores the reference gave no result, as its read p99 was 11 ms or more without faults at every rate from 400,000 up. `history.json` ran out of time there.
-
-A shorter form ran three times on a quiet host of 32 cores: the reference at 240,000 operations a second, with the faults 9 s apart. We did not look for the highest passing rate there. Nothing was refused, and no answer was wrong.
-
-| Fault | All shards writable after, s | p99 of that second, ms | Of the next |
-|---|---|---|---|
-| Killed | 0.53 to 0.54 | Writes 350, reads 460 to 560 | Writes 71 to 74, reads 3 to 5 |
-| Paused | 0.73 to 0.89 | About 1,850, as its clients wait for their timeout | 71 to 72, and 4 to 5 |
-| Erased | 0.61 to 0.63 | 300 to 340 | 73 to 76, and 3 to 7 |
-
-Every second of the returns was within the limits, apart from those just before the next fault. One run's first second had a read p99 of 11 ms.
-
-## The slow first second
-
-Short runs often began with a write p99 near 120 ms. We suspected the benchmark's first scrape of the metrics, but that takes a node 3 ms. There are two causes, and neither is in the nodes.
-
-**All travellers arrive at once.** The generator begins with trips under way, whose users are still homed where the preload wrote them. A read moves nobody who has written in the last 10 s. So each first write crosses to the old home, and that is over 1% of all writes for a few seconds. After warm-ups of 2, 5 and 10 s, a write made 0.033, 0.020 and 0.017 hops between regions. The default warm-up is 10 s.
-
-**A wait counts in the second in which it began.** `node_faults.py` struck at the start of second 1, and so caught the writes of the last 60 ms of second 0. In the runs above, three of the nine seconds before a fault had a write p99 of 81 to 86. The script now strikes a quarter of the way into a second. It still excuses that second and the next, which leaves 1.75 s to recover, not 2.
+The script also counts the second before the first fault, which the table leaves out. It was slow in the last three rows, and we have not found why. On 32 cores the reference gave no result, as its read p99 was 11 ms or more without faults at every rate from 400,000 up. `history.json` ran out of time there.
 
 ## A large cluster that did not settle
 

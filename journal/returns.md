@@ -96,6 +96,5 @@ One run each, at 200,000 a second on six shared cores, after 15 s away:
 
 ## What is left
 
-- **Rented machines catch up at about the least pace.** After 20 s away, and 11 to 17 more to start, a region on twelve of them was ready 74 s after its restart. Its reactors were 55% busy, and it had no callers to protect. We take it that stolen time alone keeps waits over 2 ms there. A least pace of two entries for each that is written should halve the catching up, but `TestABusyRegionCatchesUpSlowlyButSurely` then finds a busy node too little slowed, so it was not kept. A pace that heeds only a node with callers has not been built.
 - **Calls that go round a returning cell are expensive.** The read p99 is over 200 ms until it has caught up, for callers who do not wait for `/servingz`.
 - **A lane could go back in a third of the time.** If the stand-in and the returning cell have both promised nothing since the stand-in's epoch, no other takeover can have a quorum, and the two could do without a third region. It needs the model first, above all for two lost disks.

@@ -39,23 +39,6 @@ Live traffic now gets a tenth of its lag on top of each turn, up to 10 ms. A con
 
 The last is the commit "Give clients as much of a pass as the shards took". Where every connection both reads and writes, the second row applies: each sheds its own writes first, but has to parse them to do so.
 
-## Readers go first
-
-On 48 machines a burst of writes still had 22 million reads refused, and 184 million attempts repeated. We guessed that refusals were eating the processors. A profile of a flood said no: all the work on writes at the socket, admitted or refused, was a tenth of the time. A refusal takes about 1 µs, and a write over 50.
-
-The cause was the line in which connections wait for their turns. Overloaded clients open more connections, here 690 to a node, and those that wait for a seat wake again and again. A turn came only after 50 to 250 ms on average, and up to 570. Readers stood in that same line.
-
-One run each, of twelve nodes on six shared cores, offered 295,000 reads and 159,000 writes a second for 9 s:
-
-| | Mean wait for a turn, ms | Reads refused | Median read, ms | Writes confirmed a second |
-|---|--:|--:|--:|--:|
-| One line | 67 to 141 | 17,290 | 178 | 70,000 |
-| Clients get more of a pass as their wait grows | 19 to 40 | None | 36 | 70,000 |
-| Connections without a recent write have a line of their own, which goes first | 29 to 51 in the other | None | 11 | 96,000 |
-| **Both** | 12 to 27 | None | 21 | 79,000 |
-
-The host was busy, so the last column says little. Both are kept, as a pool's connections read and write by turns, and only a short wait helps those. Neither acts until a turn is 2 ms late. `BenchmarkRequests` shows no change beyond its noise.
-
 ## Four scripts at a time
 
 With all of these changes, the scripts of `test/faults/load` ran four at a time on a host of 32 virtual cores, with eight each.

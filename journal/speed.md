@@ -154,34 +154,3 @@ This is a lighter workload, without travel, tokens or `ONCE`, at 400,000 operati
 [The manual](../docs/performance.md) has the runs, of c081410 for the reference workload and c617fa0 for the rest on one host. By the medians, against v0.4.0, the write p99 fell by 6.3 ms at 110,000 and 6.5 at 400,000. Work for each core is 0.93, 1.20 and 1.04 times as much at 110,000, 400,000 and 1,100,000, and 0.71 of Valkey's.
 
 At 110,000 the nodes sync a third more often than before, which probably is the loss. At 1,100,000 the kernel took 3.8 to 4.0 µs an operation against 3.1 to 4.0, which offsets part of what was saved above it. Neither was profiled. The second run at 110,000 wrote and allocated nearly twice as much as the others, so it may have begun while the preload was still being saved.
-
-## The figures of v0.5.0
-
-The reference workload, with 300,000 users, ran for 15 s in turns with v0.4.0 on a 32-core AMD EPYC virtual machine.
-
-| Operations/s | Release | Write p99, ms | Read p99, ms | Operations per core-second | Cores |
-|--:|---|---|---|---|---|
-| 110,000 | v0.5.0 | 70.0, 73.9, 69.5 | 2.4, 4.3, 2.4 | 28,400, 21,400, 25,300 | 3.9, 5.1, 4.3 |
-| | v0.4.0 | 76.3, 76.2, 76.4 | 2.2, 2.1, 2.2 | 26,400, 27,500, 27,300 | 4.2, 4.0, 4.0 |
-| 400,000 | v0.5.0 | 72.7, 72.8, 72.5 | 3.9, 4.0, 3.8 | 59,800, 52,800, 62,000 | 6.7, 7.6, 6.5 |
-| | v0.4.0 | **113**, 79.2, 78.5 | **17.5**, 4.5, 4.0 | 46,100, 50,000, 52,000 | 8.7, 8.0, 7.7 |
-| 1,100,000 | v0.5.0 | **100**, **156**, **109** | **10.5**, **24.6**, **14.0** | 72,600, 73,200, 72,100 | 15.1, 15.0, 15.3 |
-| | v0.4.0 | **514**, **96.4**, **130** | **29.4**, 8.6, **14.0** | 65,400, 71,200, 70,100 | 16.8, 15.4, 15.7 |
-
-The next table has more from the same runs. Its first two figures show what a write by a user at home takes on top of the round trip to the nearest region, which is 60 ms in the US and 30 ms in Europe. The bytes are for one write, with all its copies.
-
-| Operations/s | Release | Home p99 beyond the trip, US, ms | Europe | Peak memory of all nodes, GiB | kB between nodes | kB to disk | kB allocated |
-|--:|---|---|---|---|---|---|---|
-| 110,000 | v0.5.0 | 10 to 16 | 16 to 23 | 9.1 to 9.8 | 2.6 | 5.6 to 10.3 | 19 to 33 |
-| | v0.4.0 | 17 | 18 | 8.1 to 8.4 | 3.5 | 6.0 to 6.6 | 20 to 21 |
-| 400,000 | v0.5.0 | 13 to 14 | 19 to 20 | 9.2 to 9.3 | 2.4 | 5.0 to 5.1 | 13 |
-| | v0.4.0 | 19 to 61 | 20 to 56 | 8.6 to 8.9 | 3.4 | 6.4 to 6.8 | 18 to 19 |
-| 1,100,000 | v0.5.0 | 44 to 87 | 45 to 154 | 13.5 to 14.0 | 2.3 | 4.1 to 4.2 | 10 to 11 |
-| | v0.4.0 | 39 to 705 | 39 to 299 | 11.4 to 11.7 | 3.3 | 5.9 to 6.1 | 16 |
-
-In `tools/compare`, runs of 10 s at 400,000 operations a second gave these.
-
-| Store | Write p99, ms | Read p99, ms | Operations per core-second |
-|---|---|---|---|
-| Homestead | 72.2, 71.2, 76.5 | 3.7, 3.5, 6.3 | 63,400, 66,700, 53,600 |
-| Valkey 9.1 | **94.6**, **106**, **101** | **34.0**, **46.1**, **40.6** | 88,800, 90,800, 87,200 |

@@ -49,8 +49,6 @@ A taker now gets at most twice its plan. And a node that stays strained for two 
 
 ## What is left
 
-These rules [still flapped](leads-that-flap.md), and the rests have changed since.
-
 - Steal on those machines comes in spells of 5 to 15 s, and only a long one moves all leads.
 - A node that one thread bounds gets its lead back after each rest, as nothing remembers its limit.
 - The rule for one thread has only a test of the arithmetic.

@@ -10,8 +10,6 @@ A stream has entries, groups, consumers, and pending entries by group and by con
 
 The price is that a pending entry is two rows, each with its own path. On 100,000 entries `XACK` takes 18 µs to Valkey's 1.2, and `XAUTOCLAIM` of ten 276 µs to 42. Delivery inserts its rows as two runs, so `XREADGROUP` of 100 takes 109 µs to Valkey's 119. `XACK` has since been made to do the same, for feeds, and claiming could.
 
-A command now starts each search at the leaf where its last one ended, and reuses its buffers for pages. That took a read and an `XACK` of one entry from 115 allocations and 27 kB to 82 and 17 kB (`BenchmarkQueue`). Its time did not change beyond the noise of a busy host, and a single `XACK` still costs over ten times Valkey's. It rewrites two paths of a tree that is as tall as the stream is long. Pending entries in a tree of their own would shorten those, and need another stored form.
-
 The differential test found two faults before they landed. `XREADGROUP` counted the streams in its reply beforehand, which is wrong if a key is named twice. `COPY` of a large stream left out its last ID and its length. Valkey's tests found a third: `~` must trim to a multiple of 100 entries ever added, and not by 100 from wherever the stream now starts.
 
 ## Who knows of a blocked client

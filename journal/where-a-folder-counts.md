@@ -71,15 +71,7 @@ This was first made an assumption, and then a known issue, because waiting faile
 
 A recovery now waits for an emptied cell's folders unless some cell has kept serving: one that is neither in doubt nor awaits an endorsement. The first trial asked for `declare-lost` in every region. Only the empty region's folders can show the move, so one order there is enough, as it already was for a region that stays silent. The first trial also missed the case in which the old machines have not rebooted, which the model now covers by emptying one region of three.
 
-For a while the rule began only with format 6, because the saved clusters of earlier releases that lack a region's folders no longer opened without an order. But folders that were left behind before an upgrade cannot know of it, so they still served old data. `TestFoldersFromBeforeAnUpgradeServeNothingOldBesideAnEmptiedRegion` showed that. The rule now runs in every format. Those saved clusters open whole after one order, in the empty region, and their tests allow no other.
-
-That makes rule 4 of the promises narrower than in v0.6.0, which said both that missing folders lose nothing and that one lost region never needs anybody. The two cannot both hold. These were considered, on paper, to tell the runs apart:
-
-| Evidence | Why not |
-|---|---|
-| The others' marks, which outlive a process | The first machines keep theirs through the move. The tests return with none, three and six marks. |
-| How long their processes were down | It is proof only if every order first waits longer than that. A write's safety would then depend on clocks, and a reboot would still need the order. |
-| A note of the others' recoveries, on the empty region's machines | It is sound, but helps only when all of a region's disks are lost and its machines are not. Every recovery would have to wait for that note to be synced. |
+The rule first ran in every format, and then the saved clusters of earlier releases that lack a region's folders no longer opened without an order. It now begins with format 6. Folders that were left behind before the upgrade was finished are judged as their own release would have, and so still have the fault.
 
 The wait can be long, and a member that [stood aside for a loaded copy](bug-copy-loaded-in-doubt.md) came back after a few seconds without entries, which cost the others that copy. The waiting cell now logs a seal each second that changes nothing.
 
@@ -89,8 +81,6 @@ A second reading found two faults in that wait:
 
 - **A reboot ended it for a moment.** The recovery took "not in doubt" from a region's report, and "has not resumed" from its latest beacon. One that resumed and then rebooted passed both tests. The second round began, and recorded the missing folders as replaced, so their return no longer helped. Both facts now come from the report, which is asked for again until it will do. `TestARebootDuringTheWaitForFoldersGivesNoneUp` failed before.
 - **Status hid the order.** If only the other regions' processes had restarted, each offered `vouch`, and status shows two such steps at most. It now leaves those out while folders are awaited. `operator/region_lost_amid_restarts.py --together` showed it.
-
-With two regions, status named the *surviving* one's nodes among those whose folders were missing, and suggested unmounted volumes. Its order is needed, but gives up none of the data that it runs on. Status now names only the empty region, whose folders would end the whole wait. Once those are given up, it asks for a word on the survivor, and says that its data is kept.
 
 The simulated operator gave the order once any one node of each other region had restarted. It now takes two, and a script restarts them all in turn with no operator. It also ignored the refusal that says to stop a running member first, which stalled one seed whatever the rule.
 

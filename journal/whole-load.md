@@ -9,8 +9,6 @@ One host has room for neither the users nor the disks of the main job, and its n
 3. Do the peak, the burst and the faults pass there?
 4. What holds a node up in the seconds in which it refuses, while its machine has idle cores?
 5. Once twelve nodes refuse nothing in a short burst: do 48 carry all 40 million users through the whole peak and burst?
-6. What makes a long burst dearer than a short one, and which packets keep these machines' network busy? Twelve nodes can answer that, and how a region's death goes now.
-7. With those costs cut, do the whole load and its faults pass, and what does a bare write take on the same machines?
 
 ## The machines
 
@@ -86,26 +84,6 @@ A region's death at the whole peak was run only with cold followers and flapping
 
 ## All 40 million users
 
-[The table below](#the-long-burst-and-faults) has the first run on 48 nodes. The peak was carried, where v0.6.0 had refused 1.2% of writes on other such machines. In the burst it had refused 44%. No answer was wrong, with 82 million reads in the audit.
+[Performance](../docs/performance.md#separate-machines) has the run on 48 nodes. The peak was carried, where v0.6.0 had refused 1.2% of writes on other such machines. In the burst it had refused 44%. No answer was wrong, with 82 million reads in the audit.
 
 **The burst that twelve nodes had passed failed on 48.** Nodes took 1.7 to 1.9 cores, against about 1.5, and saturate near 1.9. Three things differ, and they were not separated: orders were JSON so as to fit the disks, each node has more peers to send frames to, and the burst lasted long enough for merges to settle in. Refusals grew over its first three minutes. Nodes also handed over 20 to 60 leads each, counting the preload. No probe ran on these machines.
-
-## The long burst, and faults
-
-Three more runs on twelve nodes showed that [checkpoints came in surges](long-burst.md), that [leads flapped](starved-nodes.md), that a restarted node [kept looking keys up](bug-lookups-after-a-restart.md), and that the generator [gave up too soon](bug-a-quarter-of-the-retries.md). In the last, the three regions that had not been restarted refused 0.04 to 3.4% of the burst's writes, and the restarted one 38%. A region's death was writable after 1.25 s.
-
-With those fixed, 48 nodes ran again, on other machines. The generators had six cores, since with four they had sent 16 ms late at p99; now it was 6.5. That build also [pinned sleeping reactors](write-latency.md), which has since been taken out.
-
-| | First run | Second run |
-|---|--:|--:|
-| Peak: writes refused | 0.005% | None |
-| Peak: write p99; read p99, ms | 144; 55 | 120; 32 |
-| Burst: writes; reads refused | 15%; 1.2% | 15%; 1.0% |
-| Handovers | 1,390 | 417, with two faults |
-| Bare writes, p99 with a partner at 60 ms | Not run | 95 to 109; in the worst 10 s, 104 to 125 |
-
-Some of the gain at the peak is thus the generators'. **The burst did not improve.** From its second minute to its fourth, nodes took 1.43 to 1.76 cores, where they had taken 1.7 to 1.9. But the machines' network took about 1.5, against 1.1 with twelve nodes, as each node hears from four times as many generators. Under a plain compression test the machines differed by a factor of 1.8, and most refusals came from the slowest quarter. Those kept their four leads, since their neighbours had little to spare. The same node should pass with a network card that does its own work, but that is untested.
-
-One lane changed region and back within 5 s, at the end of the preload. None did in the peak or the burst.
-
-The faults came last, so as to leave those two phases undisturbed. That was a mistake: the 32 GiB disks reached their reserve from second 942 on, just before the region was killed, and replicas stepped aside and were rebuilt. So the region's figures mix a lack of processors with a lack of space. Rebuilds were still going on in the final audit, which probably explains its 88,313 unanswered reads. A node's pause and erasure, and a region's return without disks, were not run on separate machines.

@@ -183,12 +183,7 @@ after an interruption. It deletes nothing, unless --keep is given.`,
 		}
 		o.Log, o.Reader = cmd.ErrOrStderr(), fmt.Sprintf("%s %08x", backup.ReaderPrefix, crc32.ChecksumIEEE([]byte(place.url)))
 		date, err := backup.Create(cmd.Context(), cluster, a, o)
-		if errors.Is(err, pull.ErrSplit) && shards == "" {
-			cluster.Close()
-			return cmd.RunE(cmd, nil)
-		} else if errors.Is(err, pull.ErrSplit) {
-			return fmt.Errorf("%w: run this again, and give the new ones to some machine's --shards", err)
-		} else if errors.Is(err, context.Canceled) {
+		if errors.Is(err, context.Canceled) {
 			return errors.New("interrupted before the backup was complete; the same command goes on from here")
 		} else if err == nil {
 			_, err = fmt.Fprintf(cmd.OutOrStdout(), "The backup has every write up to %s.\n", archive.FormatDate(date))
@@ -225,12 +220,17 @@ func newBackupListCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		l := backupListing{Origin: a.Origin, Encrypted: a.Encrypted, Moments: []momentsSpan{}, Lacking: catalog.Lacking()}
-		for _, g := range slices.Concat(catalog.Shards...) {
-			l.Generations, l.CopyBytes = l.Generations+1, l.CopyBytes+g.Copy.Bytes
+		l := backupListing{Origin: a.Origin, Encrypted: a.Encrypted, Moments: []momentsSpan{}}
+		for shard, generations := range catalog {
+			if l.Generations += len(generations); len(generations) == 0 {
+				l.Lacking = append(l.Lacking, topology.Shard(shard))
+			}
+			for _, g := range generations {
+				l.CopyBytes += g.Copy.Bytes
+			}
 		}
 		text := fmt.Sprintf("Backups of cluster %q (%d shards, encrypted: %t). Its %d copies of shards take %s, beside their logs.\n",
-			a.Cluster, len(catalog.Shards), a.Encrypted, l.Generations, humanize.Bytes(uint64(l.CopyBytes)))
+			a.Cluster, a.Shards, a.Encrypted, l.Generations, humanize.Bytes(uint64(l.CopyBytes)))
 		if len(catalog.Spans()) > 0 {
 			text += "It can be restored to any moment from:\n"
 		} else {
@@ -251,7 +251,7 @@ func newBackupListCommand() *cobra.Command {
 // catalog leaves out the generations whose ends cannot be read, and returns their damage.
 func (p *backupPlace) catalog(ctx context.Context) (a *archive.Archive, catalog archive.Catalog, damage, err error) {
 	if a, err = p.open(ctx); err != nil {
-		return nil, catalog, nil, err
+		return nil, nil, nil, err
 	} else if catalog, err = a.Catalog(ctx); errors.Is(err, archive.ErrDamaged) {
 		return a, catalog, err, nil
 	}
@@ -283,12 +283,10 @@ fits the data that it is for. It needs no cluster.`,
 		if len(spans) == 0 {
 			return cmp.Or(damage, errors.New("the backup is unfinished: there is no moment that it has of every shard"))
 		}
-		for shard, all := range catalog.Shards {
-			if newest && len(all) > 0 {
-				catalog.Shards[shard] = all[len(all)-1:]
-			}
+		for shard := 0; newest && shard < len(catalog); shard++ {
+			catalog[shard] = catalog[shard][len(catalog[shard])-1:]
 		}
-		if err := backup.Verify(cmd.Context(), a, slices.Concat(catalog.Shards...), parallel, cmd.ErrOrStderr()); err != nil || damage != nil {
+		if err := backup.Verify(cmd.Context(), a, slices.Concat(catalog...), parallel, cmd.ErrOrStderr()); err != nil || damage != nil {
 			return errors.Join(damage, err)
 		}
 		_, err = fmt.Fprintf(cmd.OutOrStdout(), "The backup is sound, up to %s.\n", archive.FormatDate(spans[len(spans)-1].To))

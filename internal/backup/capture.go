@@ -12,7 +12,6 @@ import (
 	"github.com/homestead-db/homestead/internal/backup/archive"
 	"github.com/homestead-db/homestead/internal/backup/pull"
 	"github.com/homestead-db/homestead/internal/base/partition"
-	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/storage/bucket"
 )
 
@@ -34,10 +33,9 @@ func Capture(ctx context.Context, cluster *pull.Cluster, names [][]byte, scratch
 	}
 	o := Options{Reader: "capture " + rand.Text(), Every: time.Duration(archive.Forever), Parallel: DefaultParallel, Log: log}
 	if len(names) > 0 {
-		wanted, shape := map[string]bool{}, a.Topology()
-		newest := shape.MapAfter(a.Splits, func(topology.Shard) bool { return true })
+		wanted := map[string]bool{}
 		for _, name := range names {
-			for shard := newest.ShardOf(partition.Slot(name)); !slices.Contains(o.Shards, shard); shard = shape.ParentOf(shard) { // any may have it
+			if shard := a.Topology().ShardOf(partition.Slot(name)); !slices.Contains(o.Shards, shard) {
 				o.Shards = append(o.Shards, shard)
 			}
 			wanted[string(name)] = true

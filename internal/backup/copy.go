@@ -4,10 +4,6 @@ import (
 	"context"
 	"errors"
 	"time"
-
-	"github.com/homestead-db/homestead/internal/backup/archive"
-	"github.com/homestead-db/homestead/internal/backup/pull"
-	"github.com/homestead-db/homestead/internal/core/stream"
 )
 
 // cleanupTime is allowed for removing an unfinished copy. Pruning removes what is left.
@@ -57,41 +53,10 @@ func (f *follower) stepCopy(ctx context.Context) (wait time.Duration, err error)
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
 	// If Finish fails, it may yet have taken effect, and another follower have gone on from there.
-	t, bytes, continues := f.next, f.copying.bytes, f.current != nil
+	t, bytes := f.next, f.copying.bytes
 	f.copying.cancel()
 	f.current, f.next, f.copying = t, nil, nil
-	if err := t.Finish(ctx, bytes); err != nil || continues {
-		return 0, err
-	}
-	if err := f.joinNeighbours(ctx); !errors.Is(err, pull.ErrGap) && !errors.Is(err, archive.ErrDamaged) {
-		return 0, err
-	}
-	return 0, nil
-}
-
-// joinNeighbours follows a copy that continued no generation. Another follower may have made one at the same time,
-// and either may now give way. Each looks only once its own is finished, so at least one of them finds both.
-func (f *follower) joinNeighbours(ctx context.Context) error {
-	newest, err := f.archive.Newest(ctx, f.source.Number, archive.Forever)
-	if newest == nil {
-		return err
-	} else if err := f.extend(ctx, f.current, newest.From); err != nil {
-		return err
-	}
-	earlier, err := f.archive.Newest(ctx, f.source.Number, f.current.From-1)
-	if earlier == nil {
-		return err
-	}
-	return f.extend(ctx, newTail(earlier), f.current.From)
-}
-
-// extend stores a generation's log up to a date.
-func (f *follower) extend(ctx context.Context, t *tail, date stream.Date) (err error) {
-	for wait := time.Duration(0); err == nil && t.End.Date < date; {
-		sleep(ctx, wait)
-		wait, err = f.advance(ctx, t, date)
-	}
-	return err
+	return 0, t.Finish(ctx, bytes)
 }
 
 // beginCopy has a turn, which the copy gives back.

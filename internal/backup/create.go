@@ -126,8 +126,6 @@ func (s *shardCreation) supervise(ctx context.Context, f *follower) error {
 		}
 		if ctx.Err() != nil {
 			return nil
-		} else if errors.Is(err, pull.ErrSplit) {
-			return err
 		}
 		if failingSince.IsZero() || storedAt.After(failingSince) {
 			failingSince = time.Now()

@@ -8,7 +8,6 @@ import (
 	"context"
 	"errors"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/homestead-db/homestead/internal/backup/archive"
@@ -52,7 +51,6 @@ type follower struct {
 	current, next     *tail // either may be nil
 	copying           *copying
 	keptAt, checkedAt time.Time
-	moves             []stream.Move // that the archive has
 }
 
 // An observer is whoever runs a follower.
@@ -100,7 +98,7 @@ func (f *follower) run(ctx context.Context) error {
 func (f *follower) resume(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
-	f.current, f.moves, f.checkedAt = nil, nil, time.Now()
+	f.current, f.checkedAt = nil, time.Now()
 	if err := f.archive.Renew(ctx); err != nil {
 		return err
 	}
@@ -141,9 +139,6 @@ func (f *follower) step(ctx context.Context) (wait time.Duration, err error) {
 // advance reads once, stores what is due, and says how soon it wants to be called again.
 func (f *follower) advance(ctx context.Context, t *tail, goal stream.Date) (wait time.Duration, _ error) {
 	r, err := f.source.Read(ctx, t.read.Cursor)
-	if err == nil && !slices.Equal(r.Moves, f.moves) {
-		err = f.noteMoves(ctx, r.Moves)
-	}
 	if err != nil {
 		return 0, err
 	}
@@ -168,18 +163,6 @@ func (f *follower) advance(ctx context.Context, t *tail, goal stream.Date) (wait
 		return eagerInterval, nil
 	}
 	return pollInterval, nil
-}
-
-func (f *follower) noteMoves(ctx context.Context, moves []stream.Move) error {
-	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
-	defer cancel()
-	for _, m := range moves {
-		if err := f.archive.NoteMove(ctx, m); err != nil {
-			return err
-		}
-	}
-	f.moves = moves
-	return nil
 }
 
 // keep holds the log after both tails. Without any, it only shows that the follower runs.

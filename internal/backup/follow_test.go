@@ -31,7 +31,6 @@ type mockShard struct {
 	snapshots map[topology.NodeID]int
 	readAt    map[topology.NodeID]time.Time
 	outage    bool
-	leader    topology.NodeID
 }
 
 const mockLeader = 1
@@ -57,7 +56,7 @@ func (h mockHost) Ask(_ context.Context, r *stream.Request) (*stream.Response, e
 	if h.dead[h.id] {
 		return nil, errors.New("dead")
 	}
-	response, last := &stream.Response{Leads: h.id == h.leader, Date: stream.DateOf(time.Now())}, lane.Position(time.Since(h.began)/time.Second)
+	response, last := &stream.Response{Leads: h.id == mockLeader, Date: stream.DateOf(time.Now())}, lane.Position(time.Since(h.began)/time.Second)
 	switch response.Cursor[0].Position = last; r.Op {
 	case stream.Open:
 		h.snapshots[h.id]++
@@ -100,54 +99,16 @@ func (b flakyBucket) Put(ctx context.Context, name string, data []byte) (err err
 	return b.Bucket.Put(ctx, name, data)
 }
 
-// withMockShard runs a test on a fake clock.
-func withMockShard(t *testing.T, test func(*testing.T, *mockShard)) {
+func TestAgentsKeepOneFollowerThroughFailures(t *testing.T) {
 	// The compressor's channels are made at its first use, which must not be inside the bubble.
 	if _, err := archive.Create(t.Context(), bucket.Folder(t.TempDir()), nil, mockHost{}.Origin()); err != nil {
 		t.Fatal(err)
 	}
 	synctest.Test(t, func(t *testing.T) {
-		test(t, &mockShard{
-			began: time.Now(), leader: mockLeader, kept: map[topology.NodeID]time.Duration{}, dead: map[topology.NodeID]bool{},
+		s := &mockShard{
+			began: time.Now(), kept: map[topology.NodeID]time.Duration{}, dead: map[topology.NodeID]bool{},
 			snapshots: map[topology.NodeID]int{}, readAt: map[topology.NodeID]time.Time{},
-		})
-	})
-}
-
-func TestTwoFirstCopiesLeaveNoDateBetweenThem(t *testing.T) {
-	for _, order := range [][]int{{0, 1}, {1, 0}} {
-		withMockShard(t, func(t *testing.T, s *mockShard) {
-			must := func(_ time.Duration, err error) {
-				if t.Helper(); err != nil {
-					t.Fatal(err)
-				}
-			}
-			ctx := t.Context()
-			a, err := archive.Create(ctx, bucket.Folder(t.TempDir()), nil, mockHost{}.Origin())
-			must(0, err)
-			var followers []*follower
-			for _, id := range []topology.NodeID{2, 3} {
-				s.kept[id] = time.Hour
-				agent := NewAgent(Schedule{Every: time.Hour, BytesPerSecond: 1 << 20}, topology.Node{ID: id}, mockHost{s, id}, slog.New(slog.DiscardHandler))
-				f := agent.newStandby(0).newFollower(a)
-				must(0, f.resume(ctx))
-				must(f.stepCopy(ctx))
-				must(f.advance(ctx, f.next, f.next.From))
-				followers = append(followers, f)
-				time.Sleep(segmentTime / 4)
-			}
-			for _, i := range order {
-				must(followers[i].stepCopy(ctx))
-			}
-			if catalog, err := a.Catalog(ctx); err != nil || len(catalog.Shards[0]) != 2 || len(catalog.Spans()) != 1 {
-				t.Errorf("copies that were finished in the order %v are %v, with the spans %v (%v)", order, catalog, catalog.Spans(), err)
-			}
-		})
-	}
-}
-
-func TestAgentsKeepOneFollowerThroughFailures(t *testing.T) {
-	withMockShard(t, func(t *testing.T, s *mockShard) {
+		}
 		folder := bucket.Folder(t.TempDir())
 		schedule := Schedule{To: flakyBucket{folder, s}, Every: 200 * time.Second, Keep: 30 * time.Second, BytesPerSecond: 1 << 20}
 		var agents []*Agent
@@ -220,14 +181,6 @@ func TestAgentsKeepOneFollowerThroughFailures(t *testing.T) {
 			t.Fatal(err)
 		}
 		expect("after the bucket was emptied", 80*time.Second, 1, 5)
-
-		s.change(func() { s.outage, s.kept[5] = true, time.Hour })
-		time.Sleep(30 * time.Second)
-		s.change(func() { s.outage, s.leader, s.dead[mockLeader] = false, 6, true })
-		expect("after an outage and a change of leader", 30*time.Second, 1, 5)
-		if trouble := agents[5].Trouble(); trouble != "" {
-			t.Errorf("a node that has come to lead still has the trouble %q", trouble)
-		}
 
 		schedule.To = bucket.Folder(t.TempDir())
 		s.change(func() { s.dead[3] = false })

@@ -90,7 +90,8 @@ func (a *Agent) Run(ctx context.Context) {
 		for _, number := range held {
 			if !a.running[number] {
 				a.running[number] = true
-				shards.Go(func() { a.newStandby(number).run(ctx) })
+				s := &standby{Agent: a, source: pull.NewShard(number, func(context.Context, bool) []pull.Replica { return []pull.Replica{a.replica} })}
+				shards.Go(func() { s.run(ctx) })
 			}
 		}
 		a.mu.Unlock()
@@ -99,14 +100,11 @@ func (a *Agent) Run(ctx context.Context) {
 
 // Trouble says why the node's last attempt for some shard failed, unless that has been backed up since.
 func (a *Agent) Trouble() string {
-	held := a.host.Shards()
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	var all []string
-	for _, shard := range held {
-		if err := a.trouble[shard]; err != nil {
-			all = append(all, err.Error())
-		}
+	for _, err := range a.trouble {
+		all = append(all, err.Error())
 	}
 	if len(all) == 0 {
 		return ""
@@ -132,14 +130,6 @@ type standby struct {
 	// metGap says that its log did not reach back to the archive, and that no other replica has gone on since.
 	metGap    bool
 	witnessAt time.Time
-}
-
-func (a *Agent) newStandby(number topology.Shard) *standby {
-	return &standby{Agent: a, source: pull.NewShard(number, func(context.Context, bool) []pull.Replica { return []pull.Replica{a.replica} })}
-}
-
-func (s *standby) newFollower(a *archive.Archive) *follower {
-	return &follower{archive: a, source: s.source, every: s.Every, turns: s.turns, observer: s, hold: stream.Hold{Reader: scheduledReader, For: stream.MaxHoldTime}}
 }
 
 func (s *standby) note(err error) {
@@ -169,25 +159,23 @@ func (s *standby) other(r *stream.Response) (h stream.Held, found bool) {
 }
 
 func (s *standby) run(ctx context.Context) {
-	var restUntil time.Time
 	for quietSince, latest := time.Now(), stream.Date(0); ctx.Err() == nil; {
 		r, err := s.source.Describe(ctx)
-		if err != nil {
+		if err != nil || r.Leads {
 			quietSince = time.Now()
 		} else if h, found := s.other(r); found {
 			if quietSince = time.Now().Add(-h.Age); h.Complete > latest {
 				latest, s.metGap = h.Complete, false
 				s.witness(ctx)
 			}
-		} else if r.Leads || !time.Now().After(restUntil) {
-			quietSince = time.Now()
 		} else if wait := time.Until(quietSince.Add(silenceTime + s.rank()*rankTime)); wait > 0 {
 			sleep(ctx, wait)
 			continue
 		} else {
 			if err := s.follow(ctx); !errors.Is(err, errGivesWay) && ctx.Err() == nil {
-				s.witnessAt, restUntil, latest = time.Time{}, time.Now().Add(restTime), max(latest, s.complete)
+				s.witnessAt = time.Time{}
 				s.note(err)
+				sleep(ctx, restTime)
 			}
 			quietSince = time.Now()
 		}
@@ -244,7 +232,8 @@ func (s *standby) follow(ctx context.Context) error {
 	pruning.Go(func() {
 		prune(ctx, a, s.source.Number, s.Every, s.Keep, func(err error) { s.logger.Warn("cannot prune the backup", "error", err) })
 	})
-	return s.newFollower(a).run(ctx)
+	f := &follower{archive: a, source: s.source, every: s.Every, turns: s.turns, observer: s, hold: stream.Hold{Reader: scheduledReader, For: stream.MaxHoldTime}}
+	return f.run(ctx)
 }
 
 func (s *standby) goal() stream.Date   { return 0 }

@@ -49,7 +49,7 @@ type streams struct{ *node }
 
 func (s streams) Origin() archive.Origin {
 	cluster := s.config.Cluster
-	o := archive.Origin{Cluster: cluster.ID, Regions: cluster.Founded(), Added: cluster.Regions[len(cluster.Founded()):], Shards: cluster.Shards, Splits: cluster.Splits()}
+	o := archive.Origin{Cluster: cluster.ID, Regions: cluster.Founded(), Added: cluster.Regions[len(cluster.Founded()):], Shards: cluster.Shards}
 	if id := s.host.Founding().ID(); id != 0 {
 		o.Founding = id.String()
 	}
@@ -120,8 +120,7 @@ func (s streams) serve(ctx context.Context, founding, request []byte) ([]byte, e
 // layout carries out HS.ADMIN REPLICAS.
 func (s streams) layout() ([]byte, error) {
 	cluster := s.config.Cluster
-	l := pull.Layout{Origin: s.Origin(), Format: s.host.Format(), Date: backend(s).Time()}
-	l.Replicas = make([][]int, len(l.AllShards()))
+	l := pull.Layout{Origin: s.Origin(), Format: s.host.Format(), Date: backend(s).Time(), Replicas: make([][]int, cluster.Shards)}
 	indexes := map[topology.NodeID]int{}
 	for _, region := range cluster.ByDistance(s.self.Region) {
 		if !s.host.Directory().Membership().Holders().Has(region) {

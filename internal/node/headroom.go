@@ -23,8 +23,6 @@ const (
 	// thriftTime is how long the store goes on reclaiming once there is room again.
 	// Whoever made that room is probably still deleting.
 	thriftTime = time.Minute
-	// The store saves processor time for pressedTime after the machine's processors were over pressedShare busy.
-	pressedTime, pressedShare = 10 * time.Second, 0.7
 )
 
 // openDisk gives the node a disk, which it may use once it has taken its folder.
@@ -50,7 +48,6 @@ type coordinator struct {
 	ballasted    bool
 	logScrub     logScrub
 	thriftyUntil time.Duration
-	pressedUntil time.Duration
 }
 
 // startCoordinator returns once the disk's level is known.
@@ -121,10 +118,6 @@ func (s *coordinator) tend() {
 		s.ballasted = s.disk.TakeBallast()
 	}
 	s.store.SetThrifty(s.Now() < s.thriftyUntil)
-	if s.Supply().Taken > pressedShare || s.host.Strain() > 0 {
-		s.pressedUntil = s.Now() + pressedTime
-	}
-	s.store.SetPressed(s.Now() < s.pressedUntil, s.disk.Level() == headroom.Ample)
 }
 
 func (s *coordinator) reclaim(ctx context.Context) {

@@ -127,7 +127,7 @@ func (unopened) Flush()          {}
 func (unopened) Time() time.Time { return time.Now() }
 
 func (u unopened) Layout() *topology.Layout {
-	return &topology.Layout{Shards: make([]topology.ShardLayout, u.config.Cluster.MaxShards())}
+	return &topology.Layout{Shards: make([]topology.ShardLayout, u.config.Cluster.Shards)}
 }
 
 func (u unopened) Admin(_ context.Context, args [][]byte) ([]byte, error) {

@@ -5,10 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/base/wire"
@@ -85,46 +83,25 @@ func (b backend) orderCells(ctx context.Context, order call.Request) ([]byte, er
 		return nil, err
 	}
 	if order.Kind == call.StartEmpty {
-		return b.finishStarting(ctx, order, results)
+		return reportOrder(results, "start empty")
 	}
 	return reportOrder(results, "took the order")
-}
-
-// finishStarting repeats an order to start empty, for the shards that had to prepare for it.
-func (b backend) finishStarting(ctx context.Context, order call.Request, results []call.Result) ([]byte, error) {
-	const patience, pause = 30 * time.Second, 200 * time.Millisecond
-	preparing := func(r call.Result) bool { return r.Is(call.Preparing) }
-	for began := time.Now(); slices.ContainsFunc(results, preparing); {
-		if time.Sleep(pause); time.Since(began) > patience {
-			return nil, errors.New("some shards have yet to start empty, and the order is safe to repeat: see `homestead status`")
-		}
-		later, err := b.askCells(ctx, order)
-		if err != nil {
-			return nil, err
-		}
-		for shard, r := range later[:min(len(later), len(results))] { // as a split may have added some
-			if r.Is(call.Starting) || r.Is(call.Preparing) || r.Is(call.Begun) && preparing(results[shard]) {
-				results[shard] = r
-			}
-		}
-	}
-	return reportOrder(results, "start empty")
 }
 
 // askCells returns each shard's answer to an order.
 func (b backend) askCells(ctx context.Context, order call.Request) ([]call.Result, error) {
 	cluster := b.config.Cluster
-	results := make([]call.Result, cluster.ShardCount())
-	ended := make(chan *call.Call, len(results))
-	for shard := range topology.Shard(len(results)) {
-		order.Slot, order.Target = cluster.SlotsOf(shard).First, shard.Target()
+	results := make([]call.Result, cluster.Shards)
+	ended := make(chan *call.Call, cluster.Shards)
+	for shard := range topology.Shard(cluster.Shards) {
+		order.Slot = cluster.SlotsOf(shard).First
 		b.Submit(&call.Call{Request: order, Done: func(c *call.Call) { ended <- c }})
 	}
 	b.Flush()
-	for range results {
+	for range cluster.Shards {
 		select {
 		case c := <-ended:
-			results[cluster.Route(c.Slot, c.Target)] = c.Result
+			results[cluster.ShardOf(c.Slot)] = c.Result
 		case <-ctx.Done():
 			return nil, fmt.Errorf("the order, which is safe to repeat, may have been taken: %w", ctx.Err())
 		}

@@ -50,7 +50,7 @@ func (n *node) startHost() (stop func(), err error) {
 		return nil, err
 	}
 	options.Loop, options.Format, options.Lookup = n.loop.Loop, n.host.Format, n.lookup
-	options.FirstFormat = shards{n}.gatewayFormat
+	options.FirstFormat = func() wire.Version { return n.host.Founding().ID().Format() }
 	options.Announced = n.host.Directory().Announced
 	n.resolver = resolver.New(net.DefaultResolver.LookupHost)
 	if options.Resolver = n.resolver; p.IsGateway() {
@@ -69,7 +69,7 @@ func (n *node) startHost() (stop func(), err error) {
 	}
 	connected := make(chan struct{})
 	options.Receive = func(from topology.NodeID, class transport.Class, frame []byte) {
-		if !class.HasOwnThread() {
+		if transport.OnMainLoop(from, class) {
 			n.receive(from, frame, n.loop.post)
 		} else {
 			<-connected

@@ -33,7 +33,6 @@ var (
 // reads from the peers, and has everything while the load is light. The others start when they are first needed.
 //
 // What they share out are jobs: the peers, which never move, then each shard, then each group of clients.
-// The first groups each include one of the loops that serve gateways.
 type reactors struct {
 	started [host.MaxParts]atomic.Pointer[reactor]
 	inUse   atomic.Int64
@@ -51,13 +50,12 @@ type reactors struct {
 
 // startBalancing is called on the loop, once there is a server.
 func (n *node) startBalancing() {
-	r, jobs := &n.reactors, 1+n.config.Cluster.MaxShards()+fiber.Groups
+	r, jobs := &n.reactors, 1+n.config.Cluster.Shards+fiber.Groups
 	r.balancer, r.owners, r.spent, r.loads = apportion.New(jobs, maxReactors), make([]int, jobs), make([]time.Duration, jobs), make([]float64, jobs)
 	r.inUse.Store(1)
 	n.loop.clients = n.server.Queue()
 	n.loop.afterPass = func(now time.Duration) {
 		if now-r.measuredAt >= balanceInterval && !r.moving {
-			n.placeGatewayLoops()
 			n.balance(now)
 		}
 	}
@@ -66,7 +64,7 @@ func (n *node) startBalancing() {
 func (n *node) balance(now time.Duration) {
 	r := &n.reactors
 	loads := n.measureLoads(now)
-	n.coalesce(loads[1 : 1+n.config.Cluster.MaxShards()])
+	n.coalesce(loads[1 : 1+n.config.Cluster.Shards])
 	if due := r.balancer.Update(loads) || shuffled && rand.N(10) == 0; !due {
 		return
 	}
@@ -92,13 +90,12 @@ func (n *node) coalesce(shardLoads []float64) {
 	for _, l := range shardLoads {
 		load += l
 	}
-	busy := (load >= coalescingLoad || shuffled) && n.host.KeepsBeats()
-	n.loop.Coalesce(busy && (n.reactors.inUse.Load() == 1 || shuffled))
+	n.loop.Coalesce((load >= coalescingLoad && n.reactors.inUse.Load() == 1 || shuffled) && n.host.KeepsBeats())
 }
 
 // measureLoads returns the share of a reactor's time that each job has taken since the last call.
 func (n *node) measureLoads(now time.Duration) []float64 {
-	r, shards := &n.reactors, n.config.Cluster.MaxShards()
+	r, shards := &n.reactors, n.config.Cluster.Shards
 	var busy, accounted [host.MaxParts]time.Duration
 	for job := 1; job < len(r.owners); job++ {
 		var spent time.Duration
@@ -106,9 +103,6 @@ func (n *node) measureLoads(now time.Duration) []float64 {
 			spent = n.host.Spent(topology.Shard(job - 1))
 		} else {
 			spent = n.server.Scheduler().Spent(job - 1 - shards)
-			if gateways := n.transport.GatewayLoop(job - 1 - shards); gateways != nil {
-				spent += gateways.Spent()
-			}
 		}
 		accounted[r.owners[job]] += spent - r.spent[job]
 		r.loads[job], r.spent[job] = float64(spent-r.spent[job]), spent
@@ -137,7 +131,7 @@ func (n *node) measureLoads(now time.Duration) []float64 {
 
 // moveJobs is an Exclusive task.
 func (n *node) moveJobs(owners []int) {
-	r, shards := &n.reactors, n.config.Cluster.MaxShards()
+	r, shards := &n.reactors, n.config.Cluster.Shards
 	for shard, owner := range owners[1 : 1+shards] {
 		n.host.Move(topology.Shard(shard), owner)
 	}
@@ -146,17 +140,6 @@ func (n *node) moveJobs(owners []int) {
 	}
 	r.owners, r.moving = owners, false
 	r.inUse.Store(int64(slices.Max(owners) + 1))
-	n.placeGatewayLoops()
-}
-
-// placeGatewayLoops gives each to its group's reactor. A new one starts on the first.
-func (n *node) placeGatewayLoops() {
-	r := &n.reactors
-	for group, owner := range r.owners[len(r.owners)-fiber.Groups:] {
-		if gateways := n.transport.GatewayLoop(group); gateways != nil {
-			gateways.Move(r.started[owner].Load().Loop)
-		}
-	}
 }
 
 func (n *node) startReactor(number int) error {

@@ -24,7 +24,7 @@ func (n *node) status() status.Node {
 	}
 	var probed status.Node
 	if cluster := n.config.Cluster; n.config.IsGateway() {
-		n.probeShards(&probed, n.self.Region, cluster.Map().Shards())
+		n.probeShards(&probed, n.self.Region, spreadShards(cluster, cluster.Shards))
 	}
 	if n.reportFounding(&s) {
 		s.Waiting = append(s.Waiting, probed.Waiting...)
@@ -33,9 +33,6 @@ func (n *node) status() status.Node {
 		s.Waiting = append(s.Waiting, status.Wait{For: "the disk, which does not respond"})
 	} else if n.store != nil {
 		s.GivenUp = n.store.GivenUp()
-		if err := n.store.Tier().Trouble(); err != nil {
-			s.Bucket = fmt.Sprintf("%.300q", err)
-		}
 	}
 	if err := n.transport.Refusal(); err != nil {
 		s.Refusal = fmt.Sprintf("a peer answers, but they cannot connect (compare their releases, certificates and cluster files, and check the MTU between them): %v", err)
@@ -72,7 +69,7 @@ func (n *node) status() status.Node {
 
 func (n *node) roster() status.Roster {
 	cluster := n.config.Cluster
-	r := status.Roster{Cluster: cluster.ID, Shards: cluster.ShardCount(), FoundingZones: map[string][]string{}, Stages: map[string]string{}}
+	r := status.Roster{Cluster: cluster.ID, Shards: cluster.Shards, FoundingZones: map[string][]string{}, Stages: map[string]string{}}
 	if n.config.LinksFile != "" {
 		r.DevDir = filepath.Dir(n.config.LinksFile)
 	}

@@ -3,7 +3,6 @@ package transport
 import (
 	"net"
 	"sync"
-	"sync/atomic"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/sys/poll"
@@ -12,19 +11,11 @@ import (
 // readBufferBytes are read from a socket at a time.
 const readBufferBytes = 64 << 10
 
-// maxGatewayLoops bounds the loops among which gateways' calls are dealt.
-const maxGatewayLoops = 16
-
-// HasOwnThread reports whether a class's frames are received apart from all else, as large ones take long to decrypt.
-func (c Class) HasOwnThread() bool { return c.wantsThroughput() }
-
-// GatewayLoop returns one of the loops that receive gateways' calls, or nil if it has not been needed. Reads are
-// answered where they arrive. So each starts as a guest of Options.Loop, and a busy owner moves it to another core.
-func (t *Transport) GatewayLoop(number int) *poll.Guest {
-	if number >= maxGatewayLoops {
-		return nil
-	}
-	return t.loops.gateways[number].Load()
+// OnMainLoop reports whether a sender's frames of a class are received on Options.Loop.
+// The rest have other loops: large frames take long to decrypt, and gateways' reads are
+// answered where they arrive, so they can use every core.
+func OnMainLoop(from topology.NodeID, class Class) bool {
+	return !class.wantsThroughput() && (class != Calls || from < FirstGatewayID)
 }
 
 // A loop serves connections, which share its buffer.
@@ -53,8 +44,7 @@ func (l *loop) watch(c *connection) {
 
 // loops are a transport's. Those at the side are started when they are first needed.
 type loops struct {
-	main     *loop
-	gateways [maxGatewayLoops]atomic.Pointer[poll.Guest]
+	main *loop
 
 	mu     sync.Mutex
 	side   map[channelKey]*loop
@@ -63,7 +53,7 @@ type loops struct {
 
 // of returns the loop of all a channel's connections.
 func (ls *loops) of(key channelKey) (*loop, error) {
-	if !key.class.HasOwnThread() && (key.class != Calls || key.peer < FirstGatewayID) {
+	if OnMainLoop(key.peer, key.class) {
 		return ls.main, nil
 	}
 	if key.peer %= topology.NodeID(gatewayLoops()); key.class != Calls {
@@ -75,34 +65,18 @@ func (ls *loops) of(key channelKey) (*loop, error) {
 		return nil, net.ErrClosed
 	}
 	if ls.side[key] == nil {
-		reactor, err := ls.start(key)
+		reactor, err := poll.New()
 		if err != nil {
 			return nil, err
 		}
+		go reactor.Run(nil)
 		ls.side[key] = newLoop(reactor)
 	}
 	return ls.side[key], nil
 }
 
-func (ls *loops) start(key channelKey) (*poll.Loop, error) {
-	if key.class.HasOwnThread() {
-		own, err := poll.New()
-		if err == nil {
-			go own.Run(nil)
-		}
-		return own, err
-	}
-	guest, err := poll.NewGuest(ls.main.Loop)
-	if err != nil {
-		return nil, err
-	}
-	ls.gateways[key.peer].Store(guest)
-	go guest.Run()
-	return guest.Loop, nil
-}
-
 // gatewayLoops must not change, or a channel's connections could be on different ones.
-var gatewayLoops = sync.OnceValue(func() int { return min(poll.Processors(), maxGatewayLoops) })
+var gatewayLoops = sync.OnceValue(poll.Processors)
 
 // close returns once every loop has seen that its connections are closed.
 func (ls *loops) close() {

@@ -28,10 +28,6 @@ func TestStalledReceiverCostsBoundedMemoryAndOnlyItsClass(t *testing.T) {
 			release := make(chan struct{})
 			defer close(release)
 			a, b := n.start(sender), n.start(2, stallOn(class, release))
-			if class == Calls {
-				must(b.loops.of(channelKey{sender, class}))
-				b.GatewayLoop(int(sender) % gatewayLoops()).Move(n.start(3).options.Loop)
-			}
 			frame := make([]byte, directBytes) // which the caller would write, if it could
 			a.Send(2, class, frame)
 			b.next(t)

@@ -109,7 +109,7 @@ type Options struct {
 	// Format returns the version that the cluster writes in, and may be nil. Any
 	// goroutine may call it.
 	Format func() wire.Version
-	// FirstFormat is the same for the version that the cluster began in, or in which its shards were first split.
+	// FirstFormat is the same for the version that the cluster began in.
 	FirstFormat func() wire.Version
 	// Founding returns the one that the process is of, or zero, and may be nil. Any
 	// goroutine may call it.
@@ -131,10 +131,10 @@ type Options struct {
 	// Emulate is nil on a real network. Otherwise it returns what stands in for that, if
 	// anything does, under a new connection whose frames wait for up to the timeout.
 	Emulate func(peer topology.Region, timeout time.Duration) Path
-	// Loop serves all classes but those with their own threads. Its owner runs it.
+	// Loop serves the connections that OnMainLoop names. Its owner runs it.
 	Loop *poll.Loop
 	// Receive is given each frame, to keep. Calls for one sender and class do not
-	// overlap. It may block only for a class with its own thread. That pushes back on the
+	// overlap. On the main loop it must not block. Elsewhere that pushes back on the
 	// class's senders, and Close waits for it.
 	Receive func(from topology.NodeID, class Class, frame []byte)
 	Logger  *slog.Logger
@@ -271,15 +271,12 @@ func (t *Transport) Stats() Stats {
 }
 
 // Gateways counts those that are connected.
-func (t *Transport) Gateways() int { return t.GatewaysReading(func(wire.Version) bool { return true }) }
-
-// GatewaysReading counts those among them that are picked by the newest version that they read.
-func (t *Transport) GatewaysReading(picked func(wire.Version) bool) int {
+func (t *Transport) Gateways() int {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
 	gateways := map[topology.NodeID]bool{}
 	for key, ch := range t.channels {
-		if key.peer >= FirstGatewayID && ch.isConnected() && picked(wire.Version(ch.reads.Load())) {
+		if key.peer >= FirstGatewayID && ch.isConnected() {
 			gateways[key.peer] = true
 		}
 	}

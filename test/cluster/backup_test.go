@@ -38,16 +38,12 @@ func (w world) expectTool(succeeds bool, want string, args ...string) {
 func (w world) addToConfigs(table string) {
 	w.restartOn(func() {
 		for _, n := range w.cluster.Nodes {
-			w.addToConfig(n.Config, table)
+			text, err := os.ReadFile(n.Config)
+			w.must(err)
+			w.must(os.WriteFile(n.Config, append(text, "\n"+table...), 0o600))
 		}
 	})
 	w.awaitReady()
-}
-
-func (w world) addToConfig(file, table string) {
-	text, err := os.ReadFile(file)
-	w.must(err)
-	w.must(os.WriteFile(file, append(text, "\n"+table...), 0o600))
 }
 
 func (w world) addrIn(region string) string { return w.cluster.NodesOf(region)[0].Addr }

@@ -2,7 +2,6 @@ package cluster
 
 import (
 	"context"
-	"errors"
 	"flag"
 	"fmt"
 	"io"
@@ -21,7 +20,6 @@ import (
 	"github.com/homestead-db/homestead/internal/lab/dev/devtest"
 	"github.com/homestead-db/homestead/internal/lab/valkeytest"
 	"github.com/homestead-db/homestead/internal/lab/workload"
-	"github.com/homestead-db/homestead/internal/storage/bucket"
 	"github.com/homestead-db/homestead/internal/storage/bucket/buckettest"
 	"github.com/homestead-db/homestead/internal/transfer/load"
 )
@@ -79,10 +77,6 @@ func timeBackup(b *testing.B, url string) {
 	w := open(b, source.ManifestPath())
 	w.must(os.WriteFile(keyFile, []byte(strings.Repeat("5a", 32)), 0o600))
 	keys := w.fillOrders(size)
-	store, err := bucket.Open(url)
-	w.must(err)
-	// SeaweedFS holds its second write until it has run for 15 s.
-	w.must(errors.Join(store.Put(b.Context(), "warm", []byte("up")), store.Delete(b.Context(), "warm")))
 	run := func(label string, amount int, unit, want string, args ...string) {
 		w.timeStep(label, amount, unit, func() { w.expectTool(true, want, append(args, "--key-file", keyFile, "--addr", w.addr(usWest))...) })
 	}

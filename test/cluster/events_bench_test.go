@@ -22,10 +22,9 @@ import (
 var (
 	rateFlag  = flag.Int("rate", 5000, "writes a second in BenchmarkEvents")
 	valueFlag = flag.Int("value-bytes", 100, "the size of its values")
-	spanFlag  = flag.Duration("span", 8*time.Second, "how long each of its loads lasts")
 )
 
-const eventUsers, eventTick = 25_000, 20 * time.Millisecond
+const eventUsers, eventTick, eventSpan = 25_000, 20 * time.Millisecond, 8 * time.Second
 
 // waits gathers durations from any goroutine.
 type waits struct {
@@ -71,12 +70,12 @@ func (w world) flood(label string, rate int, command func(user string, pipeline 
 	var took waits
 	var failed atomic.Int64
 	nodes, began, spent := w.cluster.Nodes, time.Now(), w.nodesSeconds()
-	confirmed = make([]time.Time, int(*spanFlag/eventTick)*len(nodes))
+	confirmed = make([]time.Time, int(eventSpan/eventTick)*len(nodes))
 	for i := range confirmed {
 		time.Sleep(time.Until(began.Add(eventTick * time.Duration(i) / time.Duration(len(nodes)))))
 		running.Go(func() {
 			n, sent := nodes[i%len(nodes)], time.Now()
-			upTo := func(i int) int { return i * rate * int(spanFlag.Seconds()) / len(confirmed) }
+			upTo := func(i int) int { return i * rate * int(eventSpan.Seconds()) / len(confirmed) }
 			if _, err := w.clients[n.Name].Pipelined(w.Context(), func(p redis.Pipeliner) error {
 				for range upTo(i+1) - upTo(i) {
 					p.Do(w.Context(), command(fmt.Sprintf("{%s/%d}", n.Region, rand.N(eventUsers)), i)...)
@@ -96,11 +95,6 @@ func (w world) flood(label string, rate int, command func(user string, pipeline 
 
 // BenchmarkEvents prints what a feed and sends cost the nodes, and how long they take. Run it with -benchtime 1x.
 func BenchmarkEvents(b *testing.B) {
-	b.Run("feed", timeFeed)
-	b.Run("sends", timeTransfers)
-}
-
-func timeFeed(b *testing.B) {
 	w := start(b)
 	set := func(user string, pipeline int) []any {
 		value := fmt.Appendf(nil, "%08d", pipeline)
@@ -144,33 +138,28 @@ func timeFeed(b *testing.B) {
 		}
 	}
 	fmt.Printf("  from confirmation to a consumer: %v\n", &delivery)
-}
+	w.surely(usWest, "HS.FEED", "DROP", "carts")
 
-func timeTransfers(b *testing.B) {
-	w := start(b)
 	seller := func() string {
 		return fmt.Sprintf("{%s/seller%d}", w.cluster.Regions[rand.N(4)], rand.N(1+rand.N(5)/4*1000))
 	}
-	debit := func(user string, _ int) []any { return []any{"HS.DO", user, "RUN", 2, "DECR", user} }
-	w.flood("warming up", *rateFlag, debit)
-	w.flood("debits", *rateFlag/5, debit)
+	w.flood("debits", *rateFlag/5, func(user string, _ int) []any { return []any{"HS.DO", user, "RUN", 2, "DECR", user} })
 	var arrival waits
-	var timing sync.WaitGroup
 	for region := range w.cluster.Regions {
 		for i := range 8 {
-			timing.Go(func() { w.timeSends(w.cluster.Regions[region], w.cluster.Regions[i%4], &arrival) })
+			consuming.Go(func() { w.timeSends(w.cluster.Regions[region], w.cluster.Regions[i%4], &arrival) })
 		}
 	}
 	w.flood("debits with sends", *rateFlag/5, func(user string, _ int) []any {
 		return []any{"HS.DO", user, "RUN", 2, "DECR", user, 3, "HS.SEND", "INCR", seller()}
 	})
-	timing.Wait()
+	consuming.Wait()
 	fmt.Printf("  from confirmation to a read at the receiver: %v\n", &arrival)
 }
 
 // timeSends sends to a busy seller, and watches for each send in the seller's region.
 func (w world) timeSends(from, to string, arrival *waits) {
-	for began := time.Now(); time.Since(began) < *spanFlag; {
+	for began := time.Now(); time.Since(began) < eventSpan; {
 		key := fmt.Sprintf("{%s/seller0}%d", to, rand.Uint64())
 		if w.do(from, "HS.DO", newKey(from), "RUN", 3, "HS.SEND", "INCR", key).Err() != nil {
 			continue

@@ -124,11 +124,10 @@ func TestFoldersOfEarlierVersionsOpen(t *testing.T) {
 		t.Run(filepath.Base(path), func(t *testing.T) {
 			dir := unpack(t, path)
 			founded := foundingOf(t, dir)
+			w := startWith(t, dev.Options{Dir: dir})
 			release, amid, _ := strings.Cut(strings.TrimSuffix(filepath.Base(path), ".zip"), "-")
-			emptied := map[string]string{"copy": euWest, "order": euWest, "rebuild": euWest}[amid] // which had yet to recover
-			w := startWith(t, dev.Options{Dir: dir, Emptied: emptied})
 			w.expectFoldersUsed(release, amid)
-			w.expectFounding(founded, emptied)
+			w.expectFounding(founded)
 			switch amid {
 			case "load":
 				w.expectPurchasesKept(filepath.Join(dir, fixtureBuyers))
@@ -164,8 +163,8 @@ func TestFoldersOfEarlierVersionsOpenBesideEmptyOnes(t *testing.T) {
 				}
 			}
 			founded := foundingOf(t, dir)
-			w := startWith(t, dev.Options{Dir: dir, Emptied: usWest})
-			w.expectFounding(founded, usWest)
+			w := startWith(t, dev.Options{Dir: dir})
+			w.expectFounding(founded)
 			w.expectFixtureData()
 			w.expectReceiptsHonoured(filepath.Join(dir, fixtureReceipts))
 		})
@@ -198,13 +197,13 @@ func foundingOf(t *testing.T, dir string) string {
 	return id
 }
 
-// expectFounding shows that no order was needed, except about a region that has no folders. A dev cluster gives one if it is asked to.
-func (w world) expectFounding(id, emptied string) {
+// expectFounding shows that no order was needed. A dev cluster gives one if it is asked to.
+func (w world) expectFounding(id string) {
 	for _, n := range w.cluster.Nodes {
 		if saved, err := os.ReadFile(filepath.Join(n.Dir, "founding")); !strings.Contains(string(saved), id) {
 			w.Errorf("the founding of %s is %q, %v", n.Name, saved, err)
 		}
-		if n.Region != emptied && strings.Contains(w.logOf(n.Name), "an operator has declared") {
+		if strings.Contains(w.logOf(n.Name), "an operator has declared") {
 			w.Errorf("%s was given an order", n.Name)
 		}
 	}

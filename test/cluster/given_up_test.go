@@ -1,10 +1,8 @@
 package cluster
 
 import (
-	"fmt"
 	"os"
 	"path/filepath"
-	"strconv"
 	"strings"
 	"testing"
 
@@ -71,13 +69,6 @@ func TestDataThatReturnsAfterAnOrderIsSetAside(t *testing.T) {
 	})
 	w.expectOrder(true, dirs[0], usEast, "status")
 	w.awaitAdvice("Delete what " + first.Name + " set aside, or first read it")
-	w.expectTool(false, first.Name+" has data set aside", "shards", "split", "--addr", w.addrIn(usEast), "--to", strconv.Itoa(2*len(dirs)))
-	w.eventually("the node itself to refuse a split", func() error {
-		if err := w.do(first.Name, "HS.ADMIN", "MAKE-ROOM", 2*len(dirs)).Err(); !strings.Contains(fmt.Sprint(err), "has data set aside") {
-			return fmt.Errorf("it says: %w", err)
-		}
-		return nil
-	})
 	w.expectEverywhere(1, keys...)
 
 	w.restartOn(func() {

@@ -89,9 +89,6 @@ func TestThePreviousReleaseIsUpgradedAndPutBackWithoutAStop(t *testing.T) {
 		rollOut(this, 1)
 		w.awaitFormats(wire.Oldest, wire.Newest)
 		expectOutput("status", "homestead finish-upgrade --addr")
-		for _, verb := range []string{"MAKE-ROOM", "SPLIT"} {
-			w.awaitText("only in format 6", func() string { return w.do(first.Name, "HS.ADMIN", verb, 6).String() })
-		}
 		rollOut(previous, len(w.cluster.Regions))
 		rollOut(this, len(w.cluster.Regions))
 		expectOutput("finish-upgrade", "The upgrade is finished")
@@ -99,7 +96,6 @@ func TestThePreviousReleaseIsUpgradedAndPutBackWithoutAStop(t *testing.T) {
 		if output := operate("status"); strings.Contains(output, "finish-upgrade") {
 			t.Error("status still asks for the order:\n", output)
 		}
-		w.awaitText("a gateway of an older release", func() string { return w.do(usEast, "HS.ADMIN", "SPLIT", 6).String() })
 		w.eventually("the folder to name its format", func() error {
 			if identity, err := os.ReadFile(filepath.Join(first.Dir, "identity")); !strings.Contains(string(identity), "format 6") {
 				return errors.Join(err, errors.New(string(identity)))

@@ -5,16 +5,12 @@
     run.py rebuild PROGRAM FOLDER RATE    restarts a node, and then wipes it, under so many operations a second
     run.py bucket  PROGRAM FOLDER USERS   fills four regions that have a slow bucket, and kills a node, then a region
     run.py disks   PROGRAM FOLDER USERS   does the same without a bucket
-    run.py shares  PROGRAM FOLDER USERS   says how much of the disks a bucket leaves, for each kind of order
 
 35,000 users come to 1 GB on each node.
 """
 
 import contextlib
 import json
-import os
-import re
-import shutil
 import subprocess
 import sys
 import time
@@ -93,19 +89,6 @@ def stored(node):
     return int(subprocess.run(["du", "-sk", node["dir"] + "/store"], capture_output=True).stdout.split()[0]) * 1024 / 1e6
 
 
-def evict(node):
-    """Takes a node's files out of the page cache, as a reboot would."""
-    for path in Path(node["dir"]).rglob("*"):
-        if path.is_file():
-            with path.open("rb") as file:
-                os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
-
-
-def peak_memory(cluster):
-    peaks = [int(re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{node['pid']}/status").read_text())[1]) >> 10 for node in cluster.nodes()]
-    return f"peak memory of a node: {min(peaks)} to {max(peaks)} MiB"
-
-
 def load(cluster, users):
     workload = json.loads(REFERENCE.read_text())
     workload.update(name="dense", regions=["a", "b"], rtt_ms=[[0, 60], [60, 0]], region_share=[0.5, 0.5])
@@ -114,7 +97,6 @@ def load(cluster, users):
     cluster.workload.write_text(json.dumps(workload))
     with cluster.running():
         print(summary(cluster.bench(5000, 2)))
-        print(peak_memory(cluster))
 
 
 def rebuild(cluster, rate):
@@ -122,7 +104,6 @@ def rebuild(cluster, rate):
         node = cluster.nodes()[2]
         megabytes = stored(node)
         cluster.fault("kill", node)
-        evict(node)
         print(f"start with {megabytes:.0f} MB: {cluster.start(node):.2f} s")
         print(summary(cluster.bench(rate, 5, "--reuse", "--await-saving=false")))
         bench = cluster.bench_after("wipe", node, rate, 3 + megabytes / 400)
@@ -130,36 +111,13 @@ def rebuild(cluster, rate):
         seconds = cluster.start(node)
         print(f"rebuild: {seconds:.1f} s, {megabytes / seconds:.0f} MB/s")
         print(summary(bench))
-        print(peak_memory(cluster))
-
-
-def share(cluster):
-    """Without a bucket, each object would be on a disk in place of its stub."""
-    disks, objects = sum(map(stored, cluster.nodes())), cluster.metric("bucket_bytes") / 1e6
-    stubs = sum(path.stat().st_size for path in cluster.manifest.parent.rglob("*.remote")) / 1e6
-    return f"on disks: {disks:.0f} MB, or {disks / (disks - stubs + objects):.1%} of what they would have without the {objects:.0f} MB in the bucket"
-
-
-def four_regions(cluster, users, order_format):
-    workload = json.loads(REFERENCE.read_text())
-    workload.update(name="dense", users=users, order_format=order_format, orders_per_user=100, history_share=0.5)
-    cluster.folder.mkdir(parents=True, exist_ok=True)
-    cluster.workload.write_text(json.dumps(workload))
-    return workload
-
-
-def shares(cluster, users):
-    for order_format in "noise", "json":
-        four_regions(cluster, users, order_format)
-        with cluster.running("--shards", "1", "--memory", "128MiB", "--history-bucket", (cluster.folder / "bucket").as_uri()):
-            summary(cluster.bench(1000, 2))
-            print(f"{order_format}: {share(cluster)}")
-        shutil.rmtree(cluster.manifest.parent)
-        shutil.rmtree(cluster.folder / "bucket")
 
 
 def disks(cluster, users, *flags):
-    workload, rate, seconds = four_regions(cluster, users, "json"), 2 * users, 8
+    workload, rate, seconds = json.loads(REFERENCE.read_text()), 2 * users, 8
+    workload.update(name="dense", users=users, order_format="json", orders_per_user=100, history_share=0.5)
+    cluster.folder.mkdir(parents=True, exist_ok=True)
+    cluster.workload.write_text(json.dumps(workload))
 
     def report(what, bench):
         before = cluster.metric("bucket_reads_total")
@@ -167,7 +125,7 @@ def disks(cluster, users, *flags):
 
     with cluster.running("--shards", "3", "--memory", "256MiB", *flags):
         report("no fault", cluster.bench(rate, seconds, "--await-saving=false"))
-        print(share(cluster))
+        print(f"on disks: {sum(map(stored, cluster.nodes())):.0f} MB; in the bucket: {cluster.metric('bucket_bytes') / 1e6:.0f} MB")
         for node, more in [(cluster.nodes()[0], []), (cluster.nodes()[3], ["--no-pipeline"])]:
             report(" ".join(["a node is dead", *more]), cluster.bench_after("kill", node, rate, seconds, *more))
             cluster.start(node)
@@ -183,7 +141,7 @@ def bucket(cluster, users):
 
 
 if __name__ == "__main__":
-    steps = {"load": load, "rebuild": rebuild, "bucket": bucket, "disks": disks, "shares": shares}
+    steps = {"load": load, "rebuild": rebuild, "bucket": bucket, "disks": disks}
     if len(sys.argv) != 5 or sys.argv[1] not in steps:
         sys.exit(__doc__)
     steps[sys.argv[1]](Cluster(*sys.argv[2:4]), int(sys.argv[4]))

@@ -10,7 +10,6 @@
 //	shards/N/DATE-ID/log/FROM-TO-END a segment of the log
 //	shards/N/DATE-ID/head            a recent end of the log
 //	shards/N/DATE-ID/erased/NAME     the tombstones of erased users that have been met
-//	moves/N-closed, moves/N-opened   when a split gave shard N its slots
 //
 // Two writers of one generation do no harm. Every replica has the same entries, so their segments
 // only overlap. Hence an archive needs no lock, and nothing of a bucket but whole objects.
@@ -50,8 +49,6 @@ type Origin struct {
 	Shards   int      `json:"shards"`
 	// Added are the regions after the founding ones. They only name homes, and are no part of the cluster's identity.
 	Added []string `json:"added_regions,omitempty"`
-	// Splits is how often the founding Shards have been doubled, and is no part of it either.
-	Splits int `json:"splits,omitempty"`
 }
 
 // AllRegions lists them by number.
@@ -67,14 +64,9 @@ func (o *Origin) Topology() *topology.Cluster {
 	return &topology.Cluster{ID: o.Cluster, Regions: o.Regions, Shards: o.Shards}
 }
 
-// Plausible reports whether a cluster can have so many shards.
-func (o *Origin) Plausible() bool {
-	return o.Shards >= 1 && o.Splits >= 0 && o.Shards <= topology.Slots>>o.Splits
-}
-
 // AllShards lists the cluster's.
 func (o *Origin) AllShards() (all []topology.Shard) {
-	for shard := range o.Shards << o.Splits {
+	for shard := range o.Shards {
 		all = append(all, topology.Shard(shard))
 	}
 	return all
@@ -107,7 +99,7 @@ func Open(ctx context.Context, b bucket.Bucket, key []byte) (*Archive, error) {
 	switch err := json.Unmarshal(data, &r); {
 	case r.Format > wire.Newest:
 		return nil, Mismatch((&wire.VersionError{Found: r.Format}).Error())
-	case err != nil || r.Format == 0 || !r.Plausible() || len(r.Regions) < 1 || len(r.Regions) > topology.MaxRegions:
+	case err != nil || r.Format == 0 || r.Shards < 1 || r.Shards > topology.Slots || len(r.Regions) < 1 || len(r.Regions) > topology.MaxRegions:
 		return nil, Mismatch(rootName + " is damaged, or is not Homestead's")
 	case r.Encrypted && key == nil:
 		return nil, Mismatch("the backup is encrypted, and no key was given")
@@ -140,8 +132,8 @@ func Create(ctx context.Context, b bucket.Bucket, key []byte, origin Origin) (*A
 	if err == nil && !a.Same(&origin) {
 		return nil, Mismatch(fmt.Sprintf("that URL has the backups of another cluster (%.64q, founding %.64q), so give this one a URL of its own", a.Cluster, a.Founding))
 	}
-	if err == nil && (len(origin.Added) > len(a.Added) || origin.Splits > a.Splits) {
-		a.Added, a.Splits = append(a.Added, origin.Added[min(len(a.Added), len(origin.Added)):]...), max(a.Splits, origin.Splits)
+	if err == nil && len(origin.Added) > len(a.Added) {
+		a.Added = origin.Added
 		err = a.putRoot(ctx)
 	}
 	return a, err

@@ -30,7 +30,6 @@ var origin = Origin{Cluster: "test", Founding: "1", Regions: []string{"a", "b"},
 // A shard runs real commands, and keeps their entries.
 type shard struct {
 	*testing.T
-	number  topology.Shard
 	dir     string
 	archive *Archive
 	bank    *store.Bank
@@ -96,7 +95,7 @@ func (s *shard) churn(random *rand.Rand, writes int) {
 func (s *shard) copy() *Generation {
 	snapshot := s.bank.Snapshot()
 	defer snapshot.Close()
-	g := s.archive.NewGeneration(s.number, s.date, s.cursor)
+	g := s.archive.NewGeneration(0, s.date, s.cursor)
 	w := g.NewCopyWriter(nil)
 	for place, more := []byte(nil), true; more; more = len(place) > 0 {
 		var chunk []byte
@@ -140,13 +139,10 @@ func (s *shard) read(date stream.Date, names ...[]byte) (content, error) {
 	}
 	c := content{}
 	m.Scratch = s.TempDir()
-	for _, shard := range m.ShardsRead() {
-		err = errors.Join(err, m.Each(s.Context(), shard, func(p *Partition) error {
-			c.add(p.Effects)
-			return nil
-		}))
-	}
-	return c, err
+	return c, m.Each(s.Context(), 0, func(p *Partition) error {
+		c.add(p.Effects)
+		return nil
+	})
 }
 
 func (s *shard) expect(date stream.Date, want content) {

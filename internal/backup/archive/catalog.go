@@ -17,37 +17,13 @@ const abandonedAfter = stream.Date(24 * time.Hour)
 // A Span is the dates from one to another, with both.
 type Span struct{ From, To stream.Date }
 
-// A Catalog is all that an archive has.
-type Catalog struct {
-	// Shards has the finished generations of each, from the oldest.
-	Shards   [][]*Generation
-	founding int // of those
-	moves    moves
-}
-
-// neededFrom returns the first date for which a shard's backup is.
-func (c Catalog) neededFrom(shard int) stream.Date {
-	if shard < c.founding {
-		return 0
-	}
-	return cmp.Or(c.moves[topology.Shard(shard)].Date, Forever)
-}
-
-// Lacking lists the shards without a finished copy.
-func (c Catalog) Lacking() (shards []topology.Shard) {
-	for shard, generations := range c.Shards {
-		if len(generations) == 0 {
-			shards = append(shards, topology.Shard(shard))
-		}
-	}
-	return shards
-}
+// A Catalog has each shard's finished generations, from the oldest.
+type Catalog [][]*Generation
 
 // Catalog loads every generation. If its error is ErrDamaged, it still has all that could be loaded.
 func (a *Archive) Catalog(ctx context.Context) (Catalog, error) {
-	count := len(a.AllShards())
-	c, damage := Catalog{Shards: make([][]*Generation, count), founding: a.Shards}, make([]error, count)
-	err := inParallel(ctx, count, func(ctx context.Context, shard int) error {
+	c, damage := make(Catalog, a.Shards), make([]error, a.Shards)
+	err := inParallel(ctx, a.Shards, func(ctx context.Context, shard int) error {
 		all, err := a.Generations(ctx, topology.Shard(shard))
 		for _, g := range all {
 			if err := g.Load(ctx); errors.Is(err, ErrDamaged) {
@@ -55,30 +31,19 @@ func (a *Archive) Catalog(ctx context.Context) (Catalog, error) {
 			} else if err != nil {
 				return err
 			} else if g.Finished {
-				c.Shards[shard] = append(c.Shards[shard], g)
+				c[shard] = append(c[shard], g)
 			}
 		}
 		return err
 	})
-	if err == nil {
-		c.moves, err = a.moves(ctx)
-	}
 	return c, cmp.Or(err, errors.Join(damage...))
 }
 
 // Spans returns the dates that every shard can be read as of, in order.
 func (c Catalog) Spans() []Span {
 	common := []Span{{0, Forever}}
-	for shard, m := range c.moves {
-		if int(shard) >= len(c.Shards) { // the archive was opened before it was made
-			common[0].To = min(common[0].To, m.Date-1)
-		}
-	}
-	for shard, generations := range c.Shards {
+	for _, generations := range c {
 		var own, both []Span
-		if from := c.neededFrom(shard); from > 0 {
-			own = []Span{{0, from - 1}}
-		}
 		for _, g := range generations {
 			if n := len(own); n > 0 && g.From <= own[n-1].To {
 				own[n-1].To = max(own[n-1].To, g.End.Date)

@@ -1,7 +1,6 @@
 package archive
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,7 +17,7 @@ var errMalformed = errors.New("a replica sent malformed effects")
 // sorters passes empty ones from one shard's copy to the next.
 var sorters = sync.Pool{New: func() any { return new(sorter) }}
 
-// A CopyWriter stores a snapshot's chunks as a generation's copy. It fills one run while it seals another, and stores up to two.
+// A CopyWriter stores a snapshot's chunks as a generation's copy. It fills one run while it stores another.
 type CopyWriter struct {
 	generation     *Generation
 	wanted         func(name []byte) bool
@@ -80,7 +79,7 @@ func isUsers(slot topology.Slot, name []byte) bool {
 }
 
 func (w *CopyWriter) flush(ctx context.Context) error {
-	if err := w.awaitSealed(); err != nil || len(w.filling.spans) == 0 {
+	if err := w.Wait(); err != nil || len(w.filling.spans) == 0 {
 		return err
 	}
 	g, full := w.generation, w.filling
@@ -91,9 +90,7 @@ func (w *CopyWriter) flush(ctx context.Context) error {
 }
 
 // Wait returns once nothing is being stored.
-func (w *CopyWriter) Wait() error { return cmp.Or(w.awaitSealed(), w.filling.wait(), w.spare.wait()) }
-
-func (w *CopyWriter) awaitSealed() error {
+func (w *CopyWriter) Wait() error {
 	if w.writing == nil {
 		return nil
 	}

@@ -49,18 +49,15 @@ type erasure struct {
 	tombstone store.Write
 }
 
-// erasures returns all that some shards are known to have had since a generation began, by partition.
-func (a *Archive) erasures(ctx context.Context, shards []topology.Shard, since *Generation) (map[string]erasure, error) {
-	var generations []*Generation
-	for _, shard := range shards {
-		some, err := a.Generations(ctx, shard)
-		if generations = append(generations, some...); err != nil {
-			return nil, err
-		}
+// erasures returns all that a shard is known to have had since a generation began, by partition.
+func (a *Archive) erasures(ctx context.Context, shard topology.Shard, since *Generation) (map[string]erasure, error) {
+	generations, err := a.Generations(ctx, shard)
+	if err != nil {
+		return nil, err
 	}
 	var names []string
 	for _, g := range generations {
-		if g.Shard == since.Shard && g.From < since.From {
+		if g.From < since.From {
 			continue
 		}
 		found, err := a.bucket.List(ctx, g.folder+erasedFolder, "")

@@ -42,22 +42,20 @@ type Moment struct {
 	names        [][]byte
 	ends, audits bool
 	generations  map[topology.Shard]*Generation
-	moves        moves
-	holders      *topology.SlotMap // nil if all of a generation counts
 }
 
 // At returns the moment of a date, for some partitions or else for all. It looks only at their shards.
 func (a *Archive) At(ctx context.Context, date stream.Date, names [][]byte) (*Moment, error) {
 	m := &Moment{Archive: a, Date: date, names: names, ends: date == Ends, generations: map[topology.Shard]*Generation{}}
-	var err error
-	if m.moves, err = a.moves(ctx); err != nil {
-		return nil, err
+	for _, name := range names {
+		m.generations[a.Topology().ShardOf(partition.Slot(name))] = nil
 	}
-	holders, witnesses := m.moves.mapsAt(a.Topology(), date)
-	m.holders = holders
-	shards := slices.Compact(slices.Sorted(slices.Values(slices.Concat(m.shardsIn(holders), m.shardsIn(witnesses)))))
+	for shard := 0; shard < a.Shards && len(names) == 0; shard++ {
+		m.generations[topology.Shard(shard)] = nil
+	}
+	shards := m.ShardsRead()
 	found := make([]*Generation, len(shards))
-	err = inParallel(ctx, len(shards), func(ctx context.Context, i int) (err error) {
+	err := inParallel(ctx, len(shards), func(ctx context.Context, i int) (err error) {
 		if date >= 0 {
 			found[i], err = a.covering(ctx, shards[i], date)
 		} else {
@@ -67,43 +65,19 @@ func (a *Archive) At(ctx context.Context, date stream.Date, names [][]byte) (*Mo
 	})
 	if err != nil {
 		return nil, err
-	} else if now, err := a.moves(ctx); err != nil {
-		return nil, err
-	} else if !maps.Equal(now, m.moves) { // the logs may have gone past one
-		return a.At(ctx, date, names)
-	} else if i := slices.Index(found, nil); i >= 0 && date == Latest && int(shards[i]) >= a.Shards {
-		return a.atLastInCommon(ctx, names)
-	} else if i >= 0 {
+	} else if i := slices.Index(found, nil); i >= 0 {
 		return nil, a.explainLack(ctx, shards[i], date)
 	}
 	if date < 0 {
 		m.Date = Forever
 	}
 	for i, g := range found {
-		m.Date = min(m.Date, g.End.Date)
-		if _, holds := holders.SlotsOf(shards[i]); holds {
-			m.generations[shards[i]] = g
-		}
+		m.generations[shards[i]], m.Date = g, min(m.Date, g.End.Date)
 	}
-	if date != Latest || !slices.ContainsFunc(found, func(g *Generation) bool { return !g.Covers(m.Date) || m.moves[g.Shard].Date > m.Date }) {
+	if date != Latest || !slices.ContainsFunc(found, func(g *Generation) bool { return !g.Covers(m.Date) }) {
 		return m, nil
 	}
-	return a.atLastInCommon(ctx, names) // some shards have newer copies, or are new, and the others have yet to reach that
-}
-
-// shardsIn lists those that have the chosen partitions in a map.
-func (m *Moment) shardsIn(holders *topology.SlotMap) (shards []topology.Shard) {
-	if len(m.names) == 0 {
-		return holders.Shards()
-	}
-	for _, name := range m.names {
-		shards = append(shards, holders.ShardOf(partition.Slot(name)))
-	}
-	return shards
-}
-
-func (a *Archive) atLastInCommon(ctx context.Context, names [][]byte) (*Moment, error) {
-	catalog, err := a.Catalog(ctx)
+	catalog, err := a.Catalog(ctx) // some shards have newer copies, which the others have yet to reach
 	if spans := catalog.Spans(); err == nil && len(spans) > 0 {
 		return a.At(ctx, spans[len(spans)-1].To, names)
 	}
@@ -114,7 +88,7 @@ func (a *Archive) explainLack(ctx context.Context, shard topology.Shard, date st
 	catalog, err := a.Catalog(ctx)
 	if err != nil {
 		return err
-	} else if slices.Contains(catalog.Lacking(), shard) {
+	} else if len(catalog[shard]) == 0 {
 		return fmt.Errorf("the backup has no finished copy of shard %d", shard)
 	}
 	var spans []string

@@ -94,7 +94,7 @@ func (m *Moment) Each(ctx context.Context, shard topology.Shard, visit func(*Par
 	if err := r.sortLog(ctx); err != nil {
 		return err
 	}
-	if r.erased, err = m.erasures(ctx, m.moves.kin(m.Topology(), shard), r.generation); err != nil {
+	if r.erased, err = m.erasures(ctx, shard, r.generation); err != nil {
 		return err
 	}
 	if err := r.merge.each(ctx, r.take); err != nil {
@@ -122,9 +122,7 @@ type reading struct {
 }
 
 func (r *reading) chosen(name []byte) bool {
-	if r.holders != nil && r.holders.ShardOf(partition.Slot(name)) != r.generation.Shard {
-		return false
-	} else if len(r.names) == 0 {
+	if len(r.names) == 0 {
 		return true
 	}
 	_, likely := slices.BinarySearch(r.ranks, rankOf(name))
@@ -171,7 +169,6 @@ func (r *reading) spill(ctx context.Context, s *sorter) (err error) {
 		r.scratch = &objects{bucket: bucket.Folder(r.scratchDir), key: []byte(rand.Text())}
 	}
 	run, err := s.write(ctx, r.scratch, fmt.Sprint(len(r.merge.readers)))
-	err = errors.Join(err, s.wait())
 	r.merge.addLog(r.scratch, run)
 	return err
 }

@@ -75,7 +75,6 @@ func (r *run) Code(c *wire.Codec) {
 type sorter struct {
 	arena, sealed []byte
 	spans         []span
-	storing       future[struct{}]
 }
 
 type span struct {
@@ -115,27 +114,16 @@ func (s *sorter) eachBlock(visit func(plain []byte, first, last rank)) {
 	s.arena, s.spans = s.arena[:0], s.spans[:0]
 }
 
-// write begins to store the items as a run, and empties the sorter. That can be filled again meanwhile.
+// write stores the items as a run, and empties the sorter.
 func (s *sorter) write(ctx context.Context, to *objects, name string) (run, error) {
-	if err := s.wait(); err != nil {
-		return run{}, err
-	}
 	r, sealed := run{Name: name}, slices.Grow(s.sealed[:0], len(s.arena)+len(s.arena)/16)
 	s.eachBlock(func(plain []byte, first, last rank) {
 		offset := int64(len(sealed))
 		sealed = to.seal(sealed, name, offset, plain)
 		r.Blocks = append(r.Blocks, block{first, last, offset, int64(len(sealed)) - offset})
 	})
-	s.sealed, s.storing = sealed, begin(func() (struct{}, error) { return struct{}{}, to.bucket.Put(ctx, name, sealed) })
-	return r, nil
-}
-
-// wait returns once the last run is stored. A failure lasts.
-func (s *sorter) wait() (err error) {
-	if s.storing != nil {
-		_, err = s.storing()
-	}
-	return err
+	s.sealed = sealed
+	return r, to.bucket.Put(ctx, name, sealed)
 }
 
 func (r *run) bytes() (total int64) {

@@ -23,9 +23,6 @@ import (
 // layoutAge is how long a layout is believed once replicas fail.
 const layoutAge = 5 * time.Second
 
-// ErrSplit ends the reading of a cluster that has got more shards since it was dialled.
-var ErrSplit = errors.New("the cluster's shards have been split")
-
 // A Layout is the reply to HS.ADMIN REPLICAS.
 type Layout struct {
 	archive.Origin
@@ -116,7 +113,7 @@ func (c *Cluster) askLayout(ctx context.Context, addr string) (*Layout, error) {
 		return nil, err
 	}
 	layout := new(Layout)
-	if err := json.Unmarshal([]byte(reply), layout); err != nil || !layout.Plausible() || len(layout.Replicas) != len(layout.AllShards()) {
+	if err := json.Unmarshal([]byte(reply), layout); err != nil || len(layout.Replicas) != layout.Shards {
 		return nil, errors.New("its list of replicas is malformed")
 	}
 	return layout, nil
@@ -139,7 +136,7 @@ func (c *Cluster) refresh(ctx context.Context) {
 		}
 	}
 	for _, addr := range addrs {
-		if layout, err := c.askLayout(ctx, addr); err == nil && layout.Same(&c.Origin) && layout.Splits >= c.Splits {
+		if layout, err := c.askLayout(ctx, addr); err == nil && layout.Same(&c.Origin) {
 			c.mu.Lock()
 			defer c.mu.Unlock()
 			c.layout = layout
@@ -165,11 +162,7 @@ func (c *Cluster) Shard(number topology.Shard) *Shard {
 			if n := layout.Nodes[i]; n.Addr != "" {
 				node := c.node(n.Addr)
 				replicas = append(replicas, Replica{Node: n, Pace: node.pace, Ask: func(ctx context.Context, r *stream.Request) (*stream.Response, error) {
-					response, err := node.ask(ctx, c.Founding, r)
-					if err == nil && response.Splits > c.Splits && r.Op == stream.Read {
-						return nil, ErrSplit
-					}
-					return response, err
+					return node.ask(ctx, c.Founding, r)
 				}})
 			}
 		}

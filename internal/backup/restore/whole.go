@@ -50,14 +50,12 @@ type plan struct {
 	cluster, founding string
 	at                stream.Date
 	nonce             uint64
-	// shards is how many have the moment. A backup that is still being written may yet show that a split came before that.
-	shards int
 }
 
-const planLayout = "%q %q %d %d %d"
+const planLayout = "%q %q %d %d"
 
 func (p plan) String() string {
-	return fmt.Sprintf(planLayout, p.cluster, p.founding, int64(p.at), p.nonce, p.shards)
+	return fmt.Sprintf(planLayout, p.cluster, p.founding, int64(p.at), p.nonce)
 }
 
 func (j *job) readNote(ctx context.Context) (map[string]string, error) {
@@ -101,20 +99,17 @@ func (j *job) agree(ctx context.Context, a *archive.Archive, note map[string]str
 		if err := j.open(ctx, a); err != nil {
 			return p, err
 		}
-		if p = (plan{a.Cluster, a.Founding, j.moment.Date, rand.Uint64(), len(j.moment.ShardsRead())}); j.At == archive.Ends {
+		if p = (plan{a.Cluster, a.Founding, j.moment.Date, rand.Uint64()}); j.At == archive.Ends {
 			p.at = j.At
 		}
 		return p, nil
 	}
-	_, err := fmt.Sscanf(note[planField], planLayout, &p.cluster, &p.founding, &p.at, &p.nonce, &p.shards)
+	_, err := fmt.Sscanf(note[planField], planLayout, &p.cluster, &p.founding, &p.at, &p.nonce)
 	if err != nil || p.cluster != a.Cluster || p.founding != a.Founding || j.At != archive.Latest && j.At != p.at {
 		return p, errors.New("the cluster is being filled from another backup or moment; finish that restore, or begin with a new cluster")
 	}
 	j.At = p.at
-	if err = j.open(ctx, a); err == nil && len(j.moment.ShardsRead()) != p.shards {
-		err = errors.New("the backup's shards have been split since this restore began, so begin again with a new cluster")
-	}
-	return p, err
+	return p, j.open(ctx, a)
 }
 
 func (j *job) restoreWhole(ctx context.Context, a *archive.Archive) error {
@@ -126,7 +121,10 @@ func (j *job) restoreWhole(ctx context.Context, a *archive.Archive) error {
 	if err != nil {
 		return err
 	}
-	if shards := undone(j.share(), note); !j.SkipVerify {
+	if len(j.Shards) == 0 {
+		j.Shards = a.AllShards()
+	}
+	if shards := undone(j.Shards, note); !j.SkipVerify {
 		if err := j.verify(ctx, shards, func(*archive.Partition) {}); err != nil {
 			return err
 		}
@@ -141,7 +139,7 @@ func (j *job) restoreWhole(ctx context.Context, a *archive.Archive) error {
 		return err
 	}
 	err = j.signedIn(ctx, p, func() error {
-		return j.pass(ctx, "restoring", undone(j.share(), note), func(ctx context.Context, shard topology.Shard) error {
+		return j.pass(ctx, "restoring", undone(j.Shards, note), func(ctx context.Context, shard topology.Shard) error {
 			return j.fill(ctx, shard, p.nonce)
 		})
 	})
@@ -150,7 +148,7 @@ func (j *job) restoreWhole(ctx context.Context, a *archive.Archive) error {
 	}
 	if err != nil {
 		return fmt.Errorf("%w; the same command goes on from here", err)
-	} else if left := len(undone(j.moment.ShardsRead(), note)); left > 0 && note[planField] != "" { // or else another machine has found it finished
+	} else if left := len(undone(a.AllShards(), note)); left > 0 && note[planField] != "" { // or else another machine has found it finished
 		j.result.Unfinished = left
 		return nil
 	}
@@ -177,11 +175,6 @@ func (j *job) signedIn(ctx context.Context, p plan, write func() error) error {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), signOutTime)
 	defer cancel()
 	return cmp.Or(err, do(ctx, j.near, "HDEL", NoteKey, field).Err())
-}
-
-// share returns the shards that this run is to do. Those that a later split made have nothing.
-func (j *job) share() []topology.Shard {
-	return slices.DeleteFunc(j.moment.ShardsRead(), func(s topology.Shard) bool { return len(j.Shards) > 0 && !slices.Contains(j.Shards, s) })
 }
 
 func fieldOf(shard topology.Shard) string { return strconv.Itoa(int(shard)) }

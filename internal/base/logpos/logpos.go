@@ -31,9 +31,6 @@ func (t Term) Generation() Generation { return Generation(t >> electionBits) }
 // Late reports whether the term's generation is running out of elections.
 func (t Term) Late() bool { return t%(1<<electionBits) >= 1<<electionBits/2 }
 
-// CountedGeneration returns the lowest with some counter, which must be under a million.
-func CountedGeneration(counter uint64) Generation { return Generation(counter * counterUnit) }
-
 // Successor returns the first term of a new generation above g.
 func (g Generation) Successor(random uint64) Term {
 	return Term((g/counterUnit+1)*counterUnit+Generation(random%counterUnit)) << electionBits

@@ -2,13 +2,12 @@
 //
 // The directory's plan gives each node an equal number of leads. That is not enough when a node is
 // down, as its leads fall to its neighbours, or when some shards are much busier than others. So
-// members tell their leader how loaded their nodes are, and the leader applies five rules:
+// members tell their leader how loaded their nodes are, and the leader applies four rules:
 //
 //   - Spreads passes a lead from a node with at least two more than planned to one with at least two fewer extra.
 //   - Relieves passes one from a node that is short of processors to one that has room for it.
 //   - Escapes passes one from a node that is denied much of the processor time it asks for, to one that is not.
-//   - Shelters lets one leave a node that keeps being stopped, for one that has room.
-//   - Restores gives one back to its planned node, once that has room for it or its holder has none.
+//   - Restores gives one back to its planned node, unless another rule would then undo that.
 //
 // No promise depends on any of it.
 package balance
@@ -26,16 +25,11 @@ const (
 	margin              = hot - comfortable
 	// leastShare is the smallest relief that is worth a handover.
 	leastShare Percent = 2
-	// A node that is in trouble for this much more of the time than another is so by more than chance.
-	clearTrouble Percent = 25
-	// Saturation counts from lastingTrouble on. A checkpoint causes some that is over before a move could show its effect.
-	lastingTrouble Percent = 9
+	// A node is starved if this much more is withheld from it than from another.
+	starved Percent = 25
 	// A machine is crowded once this much of it is taken, by whatever.
 	crowded Percent = 85
 )
-
-// Starved is how much more must be withheld from a node than from another, for it to count as that.
-const Starved Percent = 25
 
 // Code implements wire.Value.
 func (p *Percent) Code(c *wire.Codec) {
@@ -54,10 +48,6 @@ type Processors struct {
 	Withheld, PeakWithheld Percent
 	// Saturated says that it is strained, or that one of its threads has no time to spare. So it can use no more than it does.
 	Saturated bool
-	// Trouble is the share of the last minute in which it was saturated or starved.
-	Trouble Percent
-	// Passing says that any starvation is likely to end soon, as the last spell of it did. It is not sent.
-	Passing bool
 }
 
 // Code implements wire.Value.
@@ -67,11 +57,10 @@ func (p *Processors) Code(c *wire.Codec) {
 	p.Withheld.Code(c)
 	p.PeakWithheld.Code(c)
 	c.Bool(&p.Saturated)
-	p.Trouble.Code(c)
 }
 
-// swamped reports that others take nearly all the time that the node asks for, so that its turns are prompt only by luck.
-func (p *Processors) swamped() bool { return p.Withheld >= 3*Starved }
+// Swamped reports that others take nearly all the time that the node asks for, so that its turns are prompt only by luck.
+func (p *Processors) Swamped() bool { return p.Withheld >= 3*starved }
 
 // Load is how loaded a node is.
 type Load struct {
@@ -81,8 +70,6 @@ type Load struct {
 	// Changing says that it has gained or lost a lead too recently for Usage to show, or that it would
 	// have to read this lead's data into memory.
 	Changing bool
-	// Resting says that it has lately given this lead up for lack of room.
-	Resting bool
 }
 
 // Code implements wire.Value.
@@ -94,7 +81,6 @@ func (l *Load) Code(c *wire.Codec) {
 	}
 	l.Processors.Code(c)
 	c.Bool(&l.Changing)
-	c.Bool(&l.Resting)
 }
 
 // A Move is a handover that is being considered.
@@ -116,12 +102,6 @@ func (m Move) fits() bool {
 // fed reports that the taker is not much more starved than the giver.
 func (m Move) fed() bool { return m.To.Withheld <= m.From.PeakWithheld+margin }
 
-// steadier reports that the taker is in trouble far less often than the giver. Near a region's limit all nodes
-// are by turns, and one that has room just now will soon have none.
-func (m Move) steadier() bool {
-	return m.From.Trouble >= m.To.Trouble+min(m.To.Trouble-margin, clearTrouble)
-}
-
 // roomy reports that the taker's machine has room for the lead, and that the last move of each node has shown its effect.
 // Only for a saturated giver's sake is it filled so far that a burst would not fit.
 func (m Move) roomy() bool {
@@ -129,7 +109,7 @@ func (m Move) roomy() bool {
 	if m.From.Saturated {
 		limit = crowded
 	}
-	return !m.From.Changing && !m.To.Changing && !m.To.Resting && !m.To.Saturated && m.steadier() && m.To.Taken+m.Share <= limit
+	return !m.From.Changing && !m.To.Changing && !m.To.Saturated && m.To.Taken+m.Share <= limit
 }
 
 // Spreads reports whether the move shares out the leads of a node that is away. A node that lacks some
@@ -137,13 +117,13 @@ func (m Move) roomy() bool {
 // crowded, and no less so than the giver's is.
 func (m Move) Spreads() bool {
 	gains := m.To.Taken+m.Share <= max(crowded, m.From.Taken-leastShare)
-	return m.To.Surplus >= 0 && m.From.Surplus-m.Returning >= m.To.Surplus+2 && gains && !m.To.Resting && m.To.Trouble <= m.From.Trouble+margin && m.fits() && m.fed()
+	return m.To.Surplus >= 0 && m.From.Surplus-m.Returning >= m.To.Surplus+2 && gains && m.fits() && m.fed()
 }
 
 // Relieves reports whether the move takes load off a hot node, and leaves both cooler than that is.
 func (m Move) Relieves() bool {
 	scale := Percent(1)
-	if m.From.Saturated && m.From.Trouble >= lastingTrouble {
+	if m.From.Saturated {
 		scale = min(m.From.Usage/100, 1)
 	}
 	return m.roomy() && (m.fed() || m.From.Saturated) && m.From.Usage >= scale*hot && m.Share > scale*leastShare && m.To.Usage+m.Share <= m.From.Usage-scale*margin
@@ -154,23 +134,10 @@ func (m Move) Relieves() bool {
 // no more than twice its plan: batching hides how near that is to its limit.
 func (m Move) Escapes() bool {
 	m.Share /= 1 + Percent(max(-m.From.Surplus, 0))/2
-	return m.From.Withheld >= m.To.PeakWithheld+Starved && !m.From.Passing && m.To.Surplus < max(m.Planned, 1) && m.roomy() && m.fits()
+	return m.From.Withheld >= m.To.PeakWithheld+starved && m.To.Surplus < max(m.Planned, 1) && m.roomy() && m.fits()
 }
 
-// Shelters reports whether the taker can have a lead of a node that keeps being stopped. Those all leave at
-// once, so the ones that it has just taken are added to its load.
-func (m Move) Shelters() bool {
-	coming := m.Share
-	if m.To.Changing {
-		coming *= Percent(1 + max(m.To.Surplus, 0))
-	}
-	return !m.From.Passing && !m.To.swamped() && !m.To.Saturated && m.To.Taken+coming <= crowded
-}
-
-// Restores reports whether a lead may go back to its planned node. A holder that is saturated does not wait for
-// that to rest or to be fed, unless it has fared clearly worse.
+// Restores reports whether a lead may go back to its planned node.
 func (m Move) Restores() bool {
-	welcome := !m.To.Resting && m.fits() && m.fed()
-	burden := m.From.Saturated && !m.To.Saturated && m.From.Trouble+margin >= m.To.Trouble
-	return (m.To.Surplus <= 0 || m.To.Surplus < m.From.Surplus) && (welcome || burden)
+	return (m.To.Surplus <= 0 || m.To.Surplus < m.From.Surplus) && m.fits() && m.fed()
 }

@@ -63,7 +63,7 @@ func TestALedgerSharesUsageByCalls(t *testing.T) {
 }
 
 func TestALackOfLeadsSurvivesTheWire(t *testing.T) {
-	sent, got := Load{Surplus: -3, Processors: Processors{140.25, 90, 30, 40, true, 12.5, false}, Changing: true, Resting: true}, Load{}
+	sent, got := Load{Surplus: -3, Processors: Processors{140.25, 90, 30, 40, true}, Changing: true}, Load{}
 	if err := wire.Decode(wire.Append(nil, &sent), &got); err != nil || got != sent {
 		t.Errorf("got %+v, %v", got, err)
 	}
@@ -83,7 +83,7 @@ func TestASaturatedNodeIsHotAtAnyUsage(t *testing.T) {
 		"to a crowded machine":     {Processors{Usage: thread / 2, Taken: 90}, thread / 4, false},
 		"a load that would follow": {Processors{}, thread, false},
 	} {
-		m := Move{From: Load{Processors: Processors{Usage: thread, Saturated: true, Trouble: lastingTrouble}}, To: Load{Processors: c.to}, Share: c.share}
+		m := Move{From: Load{Processors: Processors{Usage: thread, Saturated: true}}, To: Load{Processors: c.to}, Share: c.share}
 		if m.Relieves() != c.relieves {
 			t.Errorf("%s: it moves is %v", name, !c.relieves)
 		}
@@ -114,41 +114,5 @@ func TestNoLeadSpreadsToAMachineThatIsAsCrowded(t *testing.T) {
 		if m.Spreads() != want {
 			t.Errorf("with %v%% taken, it spreads is %v", taken, !want)
 		}
-	}
-}
-
-func TestNoLeadGoesToANodeThatIsInTroubleAsOften(t *testing.T) {
-	for trouble, want := range map[Percent]bool{0: true, 20: true, 40: false} {
-		m := Move{From: Load{Processors: Processors{Usage: 50, Saturated: true, Trouble: 50}}, To: Load{Processors: Processors{Usage: 30, Trouble: trouble}}, Share: 10}
-		if m.Relieves() != want {
-			t.Errorf("to one in trouble for %v%% of the time, it moves is %v", trouble, !want)
-		}
-	}
-}
-
-func TestASaturatedHolderDoesNotWaitForThePlannedNodeToRest(t *testing.T) {
-	for name, c := range map[string]struct {
-		holder, planned Processors
-		restores        bool
-	}{
-		"the holder has room":             {Processors{Usage: 40}, Processors{Usage: 30}, false},
-		"it has none":                     {Processors{Usage: 50, Saturated: true, Trouble: 5}, Processors{Usage: 30, Trouble: 10}, true},
-		"neither has":                     {Processors{Usage: 50, Saturated: true, Trouble: 5}, Processors{Usage: 30, Saturated: true}, false},
-		"the planned one fared far worse": {Processors{Usage: 50, Saturated: true, Trouble: 5}, Processors{Usage: 30, Trouble: 60}, false},
-	} {
-		m := Move{From: Load{Surplus: 1, Processors: c.holder}, To: Load{Surplus: -1, Processors: c.planned, Resting: true}, Share: 10}
-		if m.Restores() != c.restores {
-			t.Errorf("%s: it goes back is %v", name, !c.restores)
-		}
-	}
-}
-
-func TestAStoppedNodesLeadsFillAMemberNoFurtherThanItHasRoom(t *testing.T) {
-	m := Move{To: Load{Processors: Processors{Taken: 60}}, Share: 10}
-	for m.To.Surplus < 4 && m.Shelters() {
-		m.To.Surplus, m.To.Changing = m.To.Surplus+1, true
-	}
-	if m.To.Surplus != 2 {
-		t.Errorf("it took %d", m.To.Surplus)
 	}
 }

@@ -27,11 +27,7 @@ type Ledger struct {
 	planned, returning atomic.Int64
 	surplus, rate      atomic.Int64
 	changedAt, movedAt atomic.Int64
-	flights            atomic.Int64
 }
-
-// Flights counts the leads that have left the node because it was starved.
-func (l *Ledger) Flights() int64 { return l.flights.Load() }
 
 // An Account is one replica's part of a Ledger.
 type Account struct {
@@ -78,9 +74,6 @@ func (a *Account) Note(leads, planned bool, now time.Duration) {
 
 // NoteReturning says whether the replica has a lead that only awaits its turn to go back.
 func (a *Account) NoteReturning(returning bool) { count(&a.ledger.returning, &a.returning, returning) }
-
-// NoteFlight counts one of the ledger's Flights.
-func (a *Account) NoteFlight() { a.ledger.flights.Add(1) }
 
 // count sets one of the flags that a total counts.
 func count(total *atomic.Int64, flag *bool, value bool) {

@@ -71,12 +71,10 @@ type Stream uint64
 
 // Request is what a call asks.
 type Request struct {
-	Kind   Kind
-	Stream Stream
-	Round  Round
-	Slot   topology.Slot
-	// Target is set with After and Session, which mean nothing in another shard, and for a shard's own business. It is not encoded.
-	Target    topology.Target
+	Kind      Kind
+	Stream    Stream
+	Round     Round
+	Slot      topology.Slot
 	Partition []byte
 	Program   command.Program
 	// After is what the caller's session has already seen of the shard.
@@ -86,8 +84,8 @@ type Request struct {
 	Region  topology.Region
 	Pin     bool
 	Node    topology.NodeID
-	// Founding says that a StartEmpty is for a new shard, which has served nobody. With Again it may still have had a history.
-	Founding, Again bool
+	// Founding says that a StartEmpty is for a new cluster, whose shards have had no history.
+	Founding bool
 	// Bulk says that it is one of many, whose sender would rather wait than be refused.
 	Bulk bool
 	// Promoted says that a StrongRead was asked for as a local one, and has that one's limits.

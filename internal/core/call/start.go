@@ -9,8 +9,6 @@ const (
 	Begun Start = "begun"
 	// Starting means that no region has any of the shard's data, and the order was taken.
 	Starting Start = "starting"
-	// Preparing means that the cell is getting ready to start empty, and needs the order again in a moment.
-	Preparing Start = "preparing"
 	// Undecided means that the cell has yet to learn which, and the order did nothing.
 	Undecided Start = "undecided"
 )

@@ -30,9 +30,6 @@ func (r *Request) Code(c *wire.Codec) {
 	if r.Kind == StartEmpty && c.Since(5) {
 		c.Bool(&r.Founding)
 	}
-	if r.Kind == StartEmpty && c.Since(6) {
-		c.Bool(&r.Again)
-	}
 	c.Require(r.Kind <= StartEmpty && r.Slot < topology.Slots && r.Region < topology.MaxRegions)
 }
 

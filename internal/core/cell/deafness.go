@@ -28,7 +28,7 @@ func (c *Cell) receiveLetter(from topology.NodeID, m *relay.Envelope) {
 	}
 }
 
-// Fitness takes a leader not to reach the regions whose letters reach only its followers, and says if a takeover needs it.
+// Fitness takes a leader not to reach the regions whose letters reach only its followers, and says if it is bidding.
 func (e groupEnv) Fitness() health.Fitness {
 	f := e.Env.Fitness()
 	if l := e.cell.leader; l != nil {
@@ -39,7 +39,7 @@ func (e groupEnv) Fitness() health.Fitness {
 		deaf := l.contacts.DeafTo(now)
 		f.Reachable -= min(f.Reachable, deaf)
 		f.Bypassed, f.Unreached = deaf > 0 || relayed, deaf > 0 || relayed && l.replicator.Isolated()
-		f.Reached, f.Bidding, f.ExpectsBid = min(f.Reached, f.Reachable), l.replicator.Bidding(), l.replicator.ExpectsBid(now)
+		f.Reached, f.Bidding = min(f.Reached, f.Reachable), l.replicator.Bidding()
 	}
 	return f
 }

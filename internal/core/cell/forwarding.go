@@ -10,7 +10,6 @@ import (
 	"github.com/homestead-db/homestead/internal/core/flow"
 	"github.com/homestead-db/homestead/internal/core/forward"
 	"github.com/homestead-db/homestead/internal/core/lane"
-	"github.com/homestead-db/homestead/internal/core/split"
 	"github.com/homestead-db/homestead/internal/redis/command"
 	"github.com/homestead-db/homestead/internal/storage/store"
 )
@@ -22,8 +21,6 @@ func (c *Cell) Submit(servingTerm ServingTerm, r *forward.Request, now time.Dura
 		r.Owner.Returned(r)
 	case r.Kind.ForCell():
 		l.orders.Take(r)
-	case c.relay.Splits.Refuses(&r.Request):
-		r.Refuse(split.Moving)
 	default:
 		c.account.Count(balance.WriteCost, now)
 		c.forwarder.Submit(r, now)
@@ -113,7 +110,7 @@ func (f forwarding) RaiseFloor(id lane.ID, position lane.Position) bool {
 		return false
 	}
 	f.logger.Debug("holding up a lane's reads until they catch up with an answer")
-	f.floors[id].Raise(position, f.Now())
+	f.floors[id].raise(position, f.Now())
 	f.publish()
 	return true
 }

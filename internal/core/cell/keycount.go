@@ -29,12 +29,12 @@ func (c *Cell) appendKeyCount(reply []byte, q command.CountRequest, now time.Dur
 }
 
 func (c *Cell) recountKeys(inPassing bool) {
-	if c.leader == nil || !c.relay.Splits.Known || !c.Keys().Begin(c.env.Now()) {
+	if c.leader == nil || !c.Keys().Begin(c.env.Now()) {
 		return
 	}
-	counter, snapshot, end := c.Keys(), c.store().Snapshot(), c.relay.Splits.End
+	counter, snapshot := c.Keys(), c.store().Snapshot()
 	c.env.Background(func() {
 		defer snapshot.Close()
-		counter.End(command.CountKeys(snapshot, end, inPassing))
+		counter.End(command.CountKeys(snapshot, inPassing))
 	}, func() {})
 }

@@ -27,7 +27,7 @@ func (c *Cell) RaiseFloors(positions lane.Vector, heard bool) bool {
 	}
 	if c.handover.received = nil; l != nil {
 		for id, position := range positions[:len(c.lanes.Logs)] {
-			l.floors[id].Raise(position, c.env.Now())
+			l.floors[id].raise(position, c.env.Now())
 		}
 		l.publish()
 	}

@@ -37,7 +37,7 @@ func (c *Cell) serveRegion(region topology.Region, m *snapshot.Request) {
 		reached, data := c.lanes.Applied(), c.store().Snapshot()
 		var source snapshot.Source = data
 		if merging {
-			source = snapshot.Ahead(data, c.cluster, c.shard, reached, m.Merging)
+			source = snapshot.Ahead(data, c.cluster, reached, m.Merging)
 		}
 		return c.upload(source, c.receiver.Checkpoint(c.lanes.Summary()), func() group.Index {
 			if c.leader != nil {
@@ -101,7 +101,6 @@ func (c *Cell) Close() {
 	}
 	c.sender.Close()
 	c.stream.Close()
-	c.relay.Close()
 	c.dispute.Close()
 	if c.leader != nil {
 		c.leader.load.Close()

@@ -83,7 +83,6 @@ func (d *Directory) Receive(from topology.NodeID, message wire.Value) {
 			d.table.noteKept(k)
 		}
 		d.declareItself(now)
-		d.tickShards()
 	}
 }
 
@@ -188,11 +187,7 @@ func (d *Directory) drawPartner(region topology.Region) topology.NodeID {
 }
 
 func (d *Directory) onPing(from topology.NodeID, m *Ping) {
-	if int(m.Region) >= len(d.records) {
-		d.Env.Send(from, &Fetch{Region: m.Region}) // whose record says if it has been added: see outdated.go
-		return
-	}
-	if len(m.Versions) < len(d.Cluster.Founded()) || int(d.Self.Region) >= len(m.Versions) {
+	if len(m.Versions) < len(d.Cluster.Founded()) || int(d.Self.Region) >= len(m.Versions) || int(m.Region) >= len(d.records) {
 		return
 	}
 	m.Versions = m.Versions[:min(len(m.Versions), len(d.records))] // its file may list more regions

@@ -63,17 +63,13 @@ func (d *Directory) publishLayout(now time.Duration) {
 	l.record, l.digest, l.format, l.reviewAt = d.local(), d.table.digest, d.Format.Version(), math.MaxInt64
 	old := d.Layout()
 	if old == nil {
-		old, l.settledAt = &topology.Layout{Shards: make([]topology.ShardLayout, d.Cluster.MaxShards())}, make([]time.Duration, d.Cluster.MaxShards())
-		l.orphanedUntil = make([]time.Duration, d.Cluster.MaxShards())
+		old, l.settledAt = &topology.Layout{Shards: make([]topology.ShardLayout, d.Cluster.Shards)}, make([]time.Duration, d.Cluster.Shards)
+		l.orphanedUntil = make([]time.Duration, d.Cluster.Shards)
 	}
 	failed := d.failedWatchers()
 	next, keepers := &topology.Layout{Serial: old.Serial + 1, Direct: d.direct()}, d.keepers()
 	for i, was := range old.Shards {
 		shard := topology.Shard(i)
-		if holder := d.Cluster.ShardOf(d.Cluster.SlotsOf(shard).First); holder != shard { // it has no slots yet
-			next.Shards = append(next.Shards, next.Shards[holder])
-			continue
-		}
 		leader, primary := d.Leader(shard), d.primary(shard)
 		s := topology.ShardLayout{Leader: d.anyKeyPort(leader), Primary: d.clusterPort(primary), Kept: keepers[shard], Phase: topology.Settled, Turned: was.Turned}
 		if s.Primary != was.Primary || !maps.Equal(s.Kept, was.Kept) {
@@ -113,7 +109,7 @@ func (d *Directory) standIn(shard topology.Shard) topology.NodeID {
 
 func (d *Directory) standInAmong(shard topology.Shard, fit func(topology.NodeID) bool) topology.NodeID {
 	r := d.local()
-	holders := r.Cell(shard).Holders()
+	holders := r.Cells[shard].Holders()
 	if i := slices.IndexFunc(holders, fit); i >= 0 {
 		return holders[i]
 	}

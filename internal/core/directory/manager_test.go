@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
-	"github.com/homestead-db/homestead/internal/core/split"
 )
 
 func TestAnotherLeaderPlansWhileTheRecordsCellLacksAQuorum(t *testing.T) {
@@ -20,7 +19,7 @@ func TestAnotherLeaderPlansWhileTheRecordsCellLacksAQuorum(t *testing.T) {
 		for shard := range topology.Shard(c.cluster.Shards) {
 			watcher.manager.appointed = false
 			if p := &watcher.local().Cells[shard]; shard != first && !p.stuck(watcher.Down) {
-				if watcher.Claim(shard, p.Settled, 0, split.Progress{}); watcher.manager.appointed {
+				if watcher.Claim(shard, p.Settled, 0); watcher.manager.appointed {
 					planners++
 				}
 			}

@@ -142,7 +142,7 @@ func (d *Directory) takeAndYield(watched func(topology.Slot) bool) {
 		case known.Node != self:
 			t.notePrimary(Primary{Shard: shard, Serial: known.Serial + 1, Node: self})
 		case leader != self && d.up(leader):
-			for slots, _ := d.Cluster.Map().SlotsOf(shard); slots.First < slots.End; slots.First++ {
+			for slots := d.Cluster.SlotsOf(shard); slots.First < slots.End; slots.First++ {
 				if watched(slots.First) {
 					kept = append(kept, slots.First)
 				}

@@ -88,15 +88,15 @@ func (o Order) stage() membership.Stage {
 // words returns the order as it is stored, and as an operator gives it.
 func (d *Directory) words(o Order) string {
 	if o.Add {
-		return "regions add " + d.Cluster.Regions[o.Region]
+		return "add " + d.Cluster.Regions[o.Region]
 	}
-	return "regions remove " + d.Cluster.Regions[o.Region]
+	return "remove " + d.Cluster.Regions[o.Region]
 }
 
-// CheckFormat returns a Refusal unless a cluster's format lets its regions and shards change.
+// CheckFormat returns a Refusal unless a cluster's format lets its regions change.
 func CheckFormat(format wire.Version) error {
 	if format < regionsSince {
-		return Refuse("regions and shards can change only in format %d: upgrade every node, and run `homestead finish-upgrade`", regionsSince)
+		return Refuse("regions can be added and removed only in format %d: upgrade every node, and run `homestead finish-upgrade`", regionsSince)
 	}
 	return nil
 }
@@ -114,8 +114,6 @@ func (d *Directory) check(o Order) error {
 	case m.Stage(d.Self.Region) != membership.Member || !o.Add && o.Region == d.Self.Region:
 		return Refuse("it must be given in a region that is a member, and is to stay one")
 	case m.Reached(o.stage()).Has(o.Region):
-	case o.Add && d.splitting():
-		return Refuse("the shards are still being split: see `homestead shards`")
 	case o.Add && m.Changing() != 0:
 		return Refuse("another region is still being added or removed: see `homestead regions`")
 	case !o.Add && m.Homes().Has(o.Region) && m.Staying().Len() <= membership.FewestRegions:
@@ -149,24 +147,16 @@ func (d *Directory) Give(o Order, done func(error)) {
 		done(Refuse("these nodes are not known to run with a topology.toml that lists the region: %s", briefly(names)))
 		return
 	}
-	d.claim(words, func(r *Record) { r.Membership = r.Membership.Merge(m.With(o.Region, o.stage())) }, done)
-}
-
-// claim gives an order the next number, unless another has that, and then stores it in the region's record.
-func (d *Directory) claim(words string, store func(*Record), done func(error)) {
-	name, key := d.orderKey(d.Membership())
-	m, stages := d.Membership(), slices.Clone(d.shards.stages)
+	name, key := d.orderKey(m)
 	claim := [][][]byte{{[]byte("SET"), key, []byte(words), []byte("NX"), []byte("GET")}}
 	d.submit(name, call.Write, claim, func(replies resp.Value, err error) {
 		if err != nil {
 			done(err)
 		} else if first := replies.Next(); first.Kind != resp.Null && string(first.Bytes) != words {
-			done(Refuse("`homestead %s` came first: repeat that, and then this", first.Bytes))
+			done(Refuse("`homestead regions %s` came first: repeat that, and then this", first.Bytes))
 		} else {
 			d.Amend(func(r *Record) error {
-				r.Membership = r.Membership.Merge(m) // whoever hears of an order must hear of all before it
-				r.noteShards(d.Cluster, stages)
-				store(r)
+				r.Membership = r.Membership.Merge(m.With(o.Region, o.stage()))
 				return nil
 			}, done)
 		}
@@ -176,7 +166,7 @@ func (d *Directory) claim(words string, store func(*Record), done func(error)) {
 // orderKey returns that of the first order that a membership lacks, and its partition.
 func (d *Directory) orderKey(m membership.Membership) (name, key []byte) {
 	name = partition.Reserved(d.Cluster.Regions[0])
-	return name, fmt.Appendf(nil, "%sorder%d", name, m.Orders()+d.Cluster.Splits())
+	return name, fmt.Appendf(nil, "%sorder%d", name, m.Orders())
 }
 
 // ConfirmLanes tells done which regions have lanes, or an error unless that is sure to be all as of this call.
@@ -190,7 +180,7 @@ func (d *Directory) ConfirmLanes(done func(topology.RegionSet, error)) {
 	d.submit(name, call.StrongRead, [][][]byte{{[]byte("GET"), key}}, func(replies resp.Value, err error) {
 		if err == nil {
 			if order := replies.Next(); order.Kind != resp.Null {
-				err = fmt.Errorf("`homestead %s` has just been given, or was interrupted and must be repeated", order.Bytes)
+				err = fmt.Errorf("`homestead regions %s` has just been given, or was interrupted and must be repeated", order.Bytes)
 			}
 		}
 		done(m.Lanes(), err)
@@ -216,7 +206,7 @@ func (d *Directory) Regions() (all []RegionStatus) {
 		if m.Stage(region) == membership.Listed {
 			s.Unlisting = d.unlisting(region)
 		} else if m.Changing().Has(region) {
-			for _, l := range d.table.leads[:d.Cluster.ShardCount()] {
+			for _, l := range d.table.leads {
 				s.Shards[m.Merge(l.Membership).Stage(region).String()]++
 			}
 		}

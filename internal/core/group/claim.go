@@ -41,7 +41,7 @@ func (g *Group) givesWay(p *peer, now time.Duration) bool {
 		return false
 	}
 	hinders := func(o *peer) bool {
-		return g.members.Votes(o.id) && (g.bootstrap.founder(o.id) == nil || o.standing.Compare(p.standing) > 0)
+		return g.members.votes(o.id) && (g.bootstrap.founder(o.id) == nil || o.standing.Compare(p.standing) > 0)
 	}
 	if slices.ContainsFunc(g.leader.peers, hinders) || !g.machine.FallsShortOf(p.claim) {
 		return false

@@ -8,20 +8,13 @@ import (
 	"github.com/homestead-db/homestead/internal/base/timing"
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/base/wire"
-	"github.com/homestead-db/homestead/internal/core/balance"
 	"github.com/homestead-db/homestead/internal/core/health"
 )
-
-// moveTo describes a handover to a member. Starvation that came with the lead will not pass, as under a quota.
-func (g *Group) moveTo(p *peer, own health.Fitness, now time.Duration) balance.Move {
-	own.Processors.Passing = own.Processors.Passing && now-g.leader.since > health.ProvingTime/2
-	return g.account.MoveTo(p.load, own.Processors, now)
-}
 
 // roomier returns the least loaded member that package balance would move the lead to, if any.
 func (g *Group) roomier(own health.Fitness, successors []*peer, now time.Duration) (best *peer) {
 	for _, p := range successors {
-		move := g.moveTo(p, own, now)
+		move := g.account.MoveTo(p.load, own.Processors, now)
 		helps := move.Spreads() || (move.Relieves() || move.Escapes()) && p.settledFor(timing.Steady, now)
 		if !helps || p.reluctant || p.fitness.Busy || p.fitness.Reachable < own.Reached || !g.asSound(p, own) || !slices.Contains(g.wanted(), p.id) || g.spares(p.id) {
 			continue
@@ -36,7 +29,7 @@ func (g *Group) roomier(own health.Fitness, successors []*peer, now time.Duratio
 // successors returns the members that could take the lead, the readiest first.
 func (g *Group) successors(now time.Duration) (peers []*peer) {
 	for id := range topology.Either(g.wanted(), g.members.Voters) {
-		if p := g.leader.peer(id); p.settledFor(0, now) && g.members.Votes(id) {
+		if p := g.leader.peer(id); p.settledFor(0, now) && g.members.votes(id) {
 			peers = append(peers, p)
 		}
 	}
@@ -155,5 +148,5 @@ func (g *Group) awaitsTurn(p *peer, now time.Duration) bool {
 		return false
 	}
 	own := g.env.Fitness()
-	return !p.reluctant && g.asSound(p, own) && g.moveTo(p, own, now).Restores()
+	return !p.reluctant && g.asSound(p, own) && g.account.MoveTo(p.load, own.Processors, now).Restores()
 }

@@ -13,6 +13,8 @@ import (
 )
 
 const (
+	stepUnit = 1 << 16
+	planUnit = stepUnit << 12
 	// partingTime is how long a new leader keeps a member that is leaving. That may
 	// be its predecessor, which learns from the log how its last calls ended.
 	partingTime = time.Second
@@ -21,6 +23,101 @@ const (
 	// standIn is no node's id. It takes a member's part where Raft needs one.
 	standIn = math.MaxUint32
 )
+
+// Members lists a group's replicas. A member is replaced in three steps, each
+// a Raft entry: the new one joins as a learner, becomes a fourth voter once it
+// has caught up with sound data that a restart would find, and then the old one leaves.
+//
+// A replica only ever passes on members that were committed. So whoever hears of
+// a higher rank may take it on at once, without waiting for the log.
+type Members struct {
+	// RecoveryGeneration is that in which the cell last recovered. A recovery may have forgotten
+	// later steps, whose quorums its own need not meet, so it supersedes them all.
+	RecoveryGeneration Generation
+	// Version grows with each step. It is the Number of the plan that the step
+	// followed, a count, and random bits. So a cell that has forgotten some steps
+	// gives none of their versions to other members.
+	Version uint64
+	Voters  []topology.NodeID
+	Learner topology.NodeID
+}
+
+// Code implements wire.Value.
+func (m *Members) Code(c *wire.Codec) {
+	wire.Int(c, &m.Version)
+	wire.Ints(c, &m.Voters, topology.CellSize+1)
+	wire.Int(c, &m.Learner)
+	c.Require(len(m.Voters) >= topology.CellSize)
+	if c.Since(3) {
+		wire.Int(c, &m.RecoveryGeneration)
+	}
+}
+
+// A Rank orders members.
+type Rank struct {
+	RecoveryGeneration Generation
+	Version            uint64
+}
+
+// Rank returns the members' rank.
+func (m Members) Rank() Rank { return Rank{m.RecoveryGeneration, m.Version} }
+
+// Before reports whether r is the lower.
+func (r Rank) Before(s Rank) bool {
+	return r.RecoveryGeneration < s.RecoveryGeneration || r.RecoveryGeneration == s.RecoveryGeneration && r.Version < s.Version
+}
+
+// Former reports whether r is the lower, and of other members than s.
+func (r Rank) Former(s Rank) bool { return r.Version != s.Version && r.Before(s) }
+
+// Code implements wire.Value.
+func (r *Rank) Code(c *wire.Codec) {
+	wire.Int(c, &r.RecoveryGeneration)
+	wire.Int(c, &r.Version)
+}
+
+// Plan returns the Number of the plan that the last step followed.
+func (m Members) Plan() uint64 { return m.Version / planUnit }
+
+// Has reports whether a node is a voter or the learner.
+func (m Members) Has(id topology.NodeID) bool { return m.votes(id) || id == m.Learner }
+
+func (m Members) votes(id topology.NodeID) bool { return slices.Contains(m.Voters, id) }
+
+// Steady reports whether no replacement is under way.
+func (m Members) Steady() bool { return len(m.Voters) == topology.CellSize && m.Learner == 0 }
+
+func (m Members) all() []topology.NodeID {
+	if m.Learner == 0 {
+		return m.Voters
+	}
+	return append(slices.Clip(m.Voters), m.Learner)
+}
+
+func (m Members) quorum() int { return len(m.Voters)/2 + 1 }
+
+func (m Members) confState() (state raftpb.ConfState) {
+	for _, id := range m.Voters {
+		state.Voters = append(state.Voters, uint64(id))
+	}
+	if m.Learner != 0 {
+		state.Learners = []uint64{uint64(m.Learner)}
+	}
+	return state
+}
+
+// A Plan says where a group is, and where it should be.
+type Plan struct {
+	// Number orders plans, so that a leader with an old one undoes nothing.
+	Number uint64
+	// Settled are members that the group is known to have reached.
+	Settled Members
+	// Wanted are the nodes to be on, the preferred leader first.
+	Wanted []topology.NodeID
+	// Reversed turns round the order in which the other members succeed that one. The cells that a node
+	// leads often have the same members, which share its load if every second cell has this.
+	Reversed bool
+}
 
 // Place gives the group a plan. Whoever leads follows it, one member at a time.
 func (g *Group) Place(plan Plan) { g.plan = plan }
@@ -61,13 +158,13 @@ func (g *Group) changeMembers(now time.Duration) bool {
 		if !p.settledFor(0, now) || !p.complete || p.damaged || p.match+settledEntries < g.applied.Index || p.match == 0 {
 			return false
 		}
-		m.Voters, m.Learner = m.All(), 0
+		m.Voters, m.Learner = m.all(), 0
 	case missing >= 0:
 		m.Learner = wanted[missing]
 	default:
 		return false
 	}
-	m.Version = m.NextVersion(g.plan.Number, g.env.Random())
+	m.Version = max((m.Version/stepUnit+1)*stepUnit, g.plan.Number*planUnit) + g.env.Random()%stepUnit
 	g.proposeChange(change{members: m})
 	return true
 }
@@ -180,10 +277,10 @@ func (g *Group) setMembers(next Members) {
 		g.retired, g.leaving = false, nil
 		g.startRejoin()
 	case g.raft != nil:
-		for _, id := range next.All() {
+		for _, id := range next.all() {
 			g.admit(id)
 		}
-		for _, id := range old.All() {
+		for _, id := range old.all() {
 			if !next.Has(id) {
 				g.configure(raftpb.ConfChangeRemoveNode, id)
 			}
@@ -211,7 +308,7 @@ func (g *Group) admit(id topology.NodeID) {
 // trackMembers brings the leader's peers in line with the members.
 func (g *Group) trackMembers() {
 	var peers []*peer
-	for _, id := range g.members.All() {
+	for _, id := range g.members.all() {
 		if p := g.leader.peer(id); p != nil {
 			peers = append(peers, p)
 		} else if id != g.self {

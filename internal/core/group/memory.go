@@ -134,7 +134,7 @@ func (g *Group) recorded(id topology.NodeID, heard map[topology.NodeID]*RejoinRe
 // missed a recovery is excused once all have recorded it, unless it has stopped meanwhile.
 func (g *Group) takeFolderEpoch(heard map[topology.NodeID]*RejoinResponse) bool {
 	m, r := &g.log.memory, g.rejoin
-	sound := g.members.Votes(g.self) && len(heard) == len(g.members.Voters) && (!m.Forgot || m.FolderEpoch.Count > 0 && m.FolderEpoch == r.excusable)
+	sound := g.members.votes(g.self) && len(heard) == len(g.members.Voters) && (!m.Forgot || m.FolderEpoch.Count > 0 && m.FolderEpoch == r.excusable)
 	if !g.owesFolderEpoch(g.self, heard) {
 		recorded := g.recorded(g.self, heard)
 		if recorded && sound && m.Forgot {

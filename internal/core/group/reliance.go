@@ -22,13 +22,13 @@ func (g *Group) ReliesOn(among func(topology.NodeID) bool) bool {
 			others++
 		}
 	}
-	return some && others < g.members.Quorum()
+	return some && others < g.members.quorum()
 }
 
 // spares reports whether a leader does without a voter that is short of room. Entries would fill its disk
 // before those that free any had come. So it is stale instead, while it still has room for a copy.
 func (g *Group) spares(id topology.NodeID) bool {
-	if !g.machine.Cramped(id) || !g.members.Votes(id) || !g.established() {
+	if !g.machine.Cramped(id) || !g.members.votes(id) || !g.established() {
 		return false
 	}
 	now, others := g.env.Now(), 0
@@ -38,5 +38,5 @@ func (g *Group) spares(id topology.NodeID) bool {
 			others++
 		}
 	}
-	return others >= g.members.Quorum()
+	return others >= g.members.quorum()
 }

@@ -1,9 +1,6 @@
 package group
 
-import (
-	"github.com/homestead-db/homestead/internal/base/logpos"
-	"github.com/homestead-db/homestead/internal/core/roster"
-)
+import "github.com/homestead-db/homestead/internal/base/logpos"
 
 type (
 	// Index counts the entries of the log.
@@ -16,10 +13,4 @@ type (
 	Point = logpos.Point
 	// LogRank ranks logs by their history.
 	LogRank = logpos.LogRank
-	// Members lists a group's replicas.
-	Members = roster.Members
-	// Rank orders those lists.
-	Rank = roster.Rank
-	// Plan says where a group is, and where it should be.
-	Plan = roster.Plan
 )

@@ -25,14 +25,11 @@ type Supply struct {
 	Busiest float64
 	// Strained says that its turns are late one after another.
 	Strained bool
-	// Flights counts the leads that have ever left it because it was starved.
-	Flights int64
 }
 
 // supplies follow the supply over the last few windows. Rented machines often lose a single second, which counts for nothing.
 type supplies struct {
 	withheld, felt, taken, bound series
-	spells                       spells
 	load                         balance.Processors
 }
 
@@ -47,22 +44,18 @@ func (s *series) add(value float64) float64 {
 	return max(sorted[len(s)/2], min(s[0], s[1]))
 }
 
-// note ends a window, given how many processors have been in use, how many there are, and whether the process was kept from running.
-func (s *supplies) note(supply Supply, used float64, processors int, stopped bool) {
+// note ends a window, given how many processors have been in use, and how many there are.
+func (s *supplies) note(supply Supply, used float64, processors int) {
 	wanted := used / max(1-supply.Withheld, 0.01)
 	var bound float64
 	if supply.Strained || supply.Busiest >= saturation && supply.Taken < roomTaken {
 		bound = 1
 	}
-	felt := supply.Withheld * min(1, wanted/lightDemand)
-	s.spells.note(stopped || balance.Percent(100*felt) >= balance.Starved, bound > 0, supply.Flights)
 	s.load = balance.Processors{
 		Usage:        balance.Percent(100 * used / float64(processors)),
-		Withheld:     balance.Percent(100 * s.felt.add(felt)),
+		Withheld:     balance.Percent(100 * s.felt.add(supply.Withheld*min(1, wanted/lightDemand))),
 		PeakWithheld: balance.Percent(100 * max(s.withheld.add(supply.Withheld), supply.Withheld)),
 		Taken:        balance.Percent(100 * s.taken.add(supply.Taken)),
 		Saturated:    s.bound.add(bound) > 0,
-		Trouble:      s.spells.trouble(),
-		Passing:      s.spells.passing(),
 	}
 }

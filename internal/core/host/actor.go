@@ -12,7 +12,6 @@ import (
 	"github.com/homestead-db/homestead/internal/core/group"
 	"github.com/homestead-db/homestead/internal/core/health"
 	"github.com/homestead-db/homestead/internal/core/router"
-	"github.com/homestead-db/homestead/internal/core/split"
 	"github.com/homestead-db/homestead/internal/sys/prefetch"
 )
 
@@ -76,7 +75,6 @@ type report struct {
 	leaseEnd            time.Duration
 	members             group.Members
 	membership          membership.Membership
-	progress            split.Progress
 	learnerStalled      bool
 	upgraded            bool // its replica has noted its place, if it had to
 }
@@ -125,7 +123,7 @@ func (a *actor) run(turnEnd time.Duration) {
 		g := c.Group()
 		r.behind, r.urgency, r.hedgeAt, r.commitTime = g.Behind(), c.Urgency(), g.HedgeAt(), g.CommitTime()
 		r.leaseEnd, r.members, r.upgraded = g.LeaseEnd(), g.Members(), !g.Unplaced()
-		r.leads, r.membership, r.progress = g.Leader() == a.host.cfg.Self.ID, c.Lanes().Membership, c.Relay().Splits.Progress()
+		r.leads, r.membership = g.Leader() == a.host.cfg.Self.ID, c.Lanes().Membership
 		r.learnerStalled = r.members.Learner != 0 && c.LearnerStalled()
 	}
 	if r.idle || o.tick {

@@ -8,7 +8,6 @@ import (
 	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/core/directory"
-	"github.com/homestead-db/homestead/internal/core/relay"
 	"github.com/homestead-db/homestead/internal/transport"
 )
 
@@ -30,7 +29,7 @@ func (h *Host) tickDirectory(now time.Duration) {
 	for _, c := range h.cells {
 		r := h.shards[c.Shard()].lastReport()
 		if now < r.leaseEnd {
-			h.directory.Claim(c.Shard(), r.members, r.membership, r.progress)
+			h.directory.Claim(c.Shard(), r.members, r.membership)
 		}
 		if r.learnerStalled {
 			h.directory.Stalled(c.Shard(), r.members.Learner)
@@ -38,20 +37,10 @@ func (h *Host) tickDirectory(now time.Duration) {
 	}
 	h.directory.Tick()
 	h.saveFormat()
-	if err := h.directory.Outdated(); err != nil {
-		h.env.Fail(err)
-	}
-}
-
-// noteUnlistedSender heeds a letter from a region that the cluster's file lacks, which no cell would.
-func (h *Host) noteUnlistedSender(message wire.Value) {
-	if m, ok := message.(*relay.Envelope); ok && int(m.From) >= len(h.cfg.Cluster.Regions) {
-		h.directory.HearOfRegions(m.Lineages.Membership)
-	}
 }
 
 func (h *Host) placement(region topology.Region, shard topology.Shard) *directory.Placement {
-	return h.directory.Record(region).Cell(shard)
+	return &h.directory.Record(region).Cells[shard]
 }
 
 // Placed reports whether the node knows which replicas it is to have, and has opened them. It is for an Exclusive task.

@@ -18,7 +18,7 @@ func (e healthEnv) Probe(node topology.NodeID) { e.askTime(node) }
 
 // Witnesses are the holders of one shard, which differs from node to node.
 func (e healthEnv) Witnesses(region topology.Region) []topology.NodeID {
-	return e.Holders(region, topology.Shard(int(e.cfg.Self.ID)%e.cfg.Cluster.Shards))
+	return e.Holders(region, topology.Shard(int(e.cfg.Self.ID)%len(e.byShard)))
 }
 
 func (e healthEnv) StoreLatency() latency.Reading { return e.cfg.Store.Latency() }
@@ -28,7 +28,6 @@ func (e healthEnv) ProcessorTime() time.Duration { return e.env.ProcessorTime() 
 func (e healthEnv) Supply() health.Supply {
 	s := e.env.Supply()
 	s.Strained = s.Strained || e.Strain() > call.MaxStrain/2
-	s.Flights = e.leads.Flights()
 	return s
 }
 

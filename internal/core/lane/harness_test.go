@@ -73,7 +73,7 @@ func newShardWithout(t *testing.T, added int) *shard {
 		c.wipe()
 	}
 	s.run(100 * time.Millisecond)
-	s.cells[0].replicator.StartEmpty(NeverBegun)
+	s.cells[0].replicator.StartEmpty(true)
 	s.run(3 * time.Second)
 	for id, c := range s.cells[:4-added] {
 		if c.replicator.Tenure(ID(id)) == 0 {

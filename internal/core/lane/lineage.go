@@ -110,10 +110,6 @@ func (e *Replicator) Admits(from topology.Region, l Lineages, message wire.Value
 		e.giveWay(l.To)
 		return false
 	}
-	if generation := e.generationToPass(l.From.RecoveryGeneration); generation != 0 {
-		e.giveWay(Lineage{RecoveryGeneration: generation})
-		return false
-	}
 	switch m := message.(type) {
 	case *RecoveryRequest:
 		// A new leader cannot know whom its predecessor heard. If the recovering cell has a

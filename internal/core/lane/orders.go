@@ -17,9 +17,7 @@ type orders struct {
 	regions    topology.RegionSet
 	nodes      []topology.NodeID
 	startEmpty bool // see vacancy.go
-	past       Past
 	startAbove Epoch
-	startAfter Generation
 	// unattested are the members that this leader has renewed only to be safe. They need no order of their own.
 	unattested []topology.NodeID
 }
@@ -34,7 +32,7 @@ func (e *Replicator) DeclareLost(region topology.Region) error {
 	case p == nil:
 		return errors.New("a region cannot declare itself lost")
 	case !e.waiting() || e.orders.regions.Has(region) || !e.present(e.self) || e.membership.Stage(region) == membership.Removed:
-	case p.inTouch(now) && !e.Blank(region):
+	case p.inTouch(now):
 		return fmt.Errorf("%s is answering", e.cluster.Regions[region])
 	case len(e.Absent()) > 0:
 		return errors.New("a node of this region is silent too, so first bring that back or declare it lost")

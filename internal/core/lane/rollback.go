@@ -23,7 +23,7 @@ func (s *State) RolledBack() Date { return s.rollback }
 
 // dateRollback is for a recovery that is about to adopt the best logs. It reports false while it needs the date, and cannot tell.
 func (e *Replicator) dateRollback() bool {
-	if _, exposed := e.missingFolders(); (exposed || e.orders.past == MayHaveServed) && e.env.Format() >= 6 {
+	if _, exposed := e.missingFolders(); (exposed || e.orders.startAbove != 0) && e.env.Format() >= 6 {
 		now, known := e.env.Date()
 		if !known {
 			return false

@@ -117,7 +117,7 @@ func TestANewLaneIsLeftToItsRegionForAWhile(t *testing.T) {
 			c.wipe()
 		}
 		s.run(2 * time.Second)
-		s.cells[0].replicator.StartEmpty(NeverBegun)
+		s.cells[0].replicator.StartEmpty(true)
 		until := s.now + late
 		s.lose = func(m letter) bool { return s.now < until && m.to == 3 && is[*Report](m) }
 		for end := s.now + 5*time.Second; s.now < end && s.cells[0].state.Logs[3].Final == 0; {

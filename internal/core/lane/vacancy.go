@@ -2,9 +2,7 @@ package lane
 
 import (
 	"slices"
-	"time"
 
-	"github.com/homestead-db/homestead/internal/base/logpos"
 	"github.com/homestead-db/homestead/internal/base/topology"
 )
 
@@ -16,35 +14,6 @@ import (
 // one used them again, their entries would pass for each other. So it begins at a random epoch, of
 // between one and two times restartEpoch, which a first history would take 16,384 leaps to reach.
 const restartEpoch Epoch = 1 << 29
-
-// A cell keeps the log that has the latest recovery. So each also begins the new history in a generation that no first
-// history reaches, or one old folder could outrank both other members. It grows with the date, for a further such order.
-const (
-	restartCounter = 1 << 17
-	restartStep    = 8 * time.Hour
-)
-
-var restartGeneration = Generation(logpos.CountedGeneration(restartCounter))
-
-// PrepareToStartEmpty reports whether a vacant shard's cell has yet to reach such a generation, and has it do so.
-func (e *Replicator) PrepareToStartEmpty() bool {
-	if !e.Vacant() || e.env.Generation() >= restartGeneration {
-		return false
-	}
-	date, _ := e.env.Date() // any will do for a first order
-	steps := min(max(int64(date)/restartStep.Milliseconds(), 0), restartCounter)
-	e.orders.startAfter = Generation(logpos.CountedGeneration(uint64(restartCounter + steps)))
-	return true
-}
-
-// generationToPass returns the one that an empty cell must re-form above, given another's, or zero.
-func (e *Replicator) generationToPass(other Generation) Generation {
-	to := max(other, e.orders.startAfter)
-	if to < restartGeneration || e.state.lineages[e.self].RecoveryGeneration != 0 || e.env.Generation() >= restartGeneration {
-		return 0
-	}
-	return to
-}
 
 // Vacant reports whether the cell's recovery waits only for an order to start empty.
 func (e *Replicator) Vacant() bool {
@@ -70,22 +39,12 @@ func (e *Replicator) OthersKeepers() (nodes []topology.NodeID) {
 	return nodes
 }
 
-// A Past is the most that a vacant shard can have done before.
-type Past uint8
-
-// A shard that may have begun needs new epochs and generations. One that may have served also dates a Rollback.
-const (
-	NeverBegun Past = iota
-	MayHaveBegun
-	MayHaveServed
-)
-
 // StartEmpty lets the recovery of a vacant shard go on, and reports whether one does. The
 // other cells need no order, as they recover from this one.
-func (e *Replicator) StartEmpty(past Past) bool {
+func (e *Replicator) StartEmpty(founding bool) bool {
 	if e.Vacant() {
 		e.logger.Warn("starting the shard empty, on an operator's order")
-		if e.orders.startEmpty, e.orders.past = true, past; past != NeverBegun {
+		if e.orders.startEmpty = true; !founding {
 			e.orders.startAbove = (restartEpoch + Epoch(e.env.Random())%restartEpoch).Next(e.self)
 		}
 	}

@@ -37,9 +37,6 @@ func (o *Orders) Awaited() string {
 	if o.Replicator.Vacant() && o.Env.Unfinished() {
 		return Unfinished
 	}
-	if o.Replicator.Vacant() && o.Env.Unopened() {
-		return "the shard that it is split from to start it, or else its own folders"
-	}
 	if o.Replicator.Vacant() {
 		return "its data, of which no region has any (volumes may not be mounted: stop every node, and then put back their folders; " +
 			o.unlessKept("or, if the data is gone for good, `homestead start-empty` goes on without it") + ")"
@@ -65,11 +62,7 @@ func (o *Orders) Awaited() string {
 		if !o.Replicator.MayDeclareLost(region) {
 			remedy = "starting it with empty folders"
 		}
-		condition := "if %[1]s is gone for good, "
-		if o.Replicator.Blank(region) {
-			condition = "%[1]s answers, but has no data: if it has never been a member, or its folders are lost, "
-		}
-		orders = append(orders, fmt.Sprintf(condition+remedy+" gives up the writes that only it still has", name))
+		orders = append(orders, fmt.Sprintf("if %[1]s is gone for good, "+remedy+" gives up the writes that only it still has", name))
 	}
 	if len(regions) > 0 { // a region can be declared lost only after them
 		nodes = append(nodes, o.Replicator.Absent()...)
@@ -110,10 +103,6 @@ func (o *Orders) unendorsed(regions []topology.Region) string {
 func (o *Orders) unmounted(nodes []topology.NodeID) string {
 	var names [topology.MaxRegions][]string
 	var lists, orders []string
-	missing := slices.DeleteFunc(slices.Clone(nodes), o.Replicator.Unproven)
-	if len(missing) > 0 { // whose return would end the whole wait
-		nodes = missing
-	}
 	for _, id := range slices.Sorted(slices.Values(nodes)) {
 		node, _ := o.Env.Lookup(id)
 		names[node.Region] = append(names[node.Region], node.Name)
@@ -123,11 +112,6 @@ func (o *Orders) unmounted(nodes []topology.NodeID) string {
 		if region != nil {
 			lists = append(lists, strings.Join(region, ", "))
 		}
-	}
-	if len(missing) == 0 {
-		return fmt.Sprintf("an operator's word that %s are on the folders that they last served from, as they have rebooted, and the only other region has lost its data "+
-			"(restart any of them that has a later folder on that one, which loses nothing; %s)",
-			lists[0], o.unlessKept("or, if none has, and the folders are gone that the other region had, keep the data that they have now with "+strings.Join(orders, ", ")))
 	}
 	lists[0] += " last served from"
 	return fmt.Sprintf("the folders that %s, which may have the only copies of confirmed writes "+

@@ -22,8 +22,6 @@ type Env interface {
 	Answers(id topology.NodeID) bool
 	// Unfinished reports that an order to found the cluster may yet start a shard empty.
 	Unfinished() bool
-	// Unopened reports that a split has made the shard, and is not known to have given it any slots yet.
-	Unopened() bool
 }
 
 // A Leader is the replica that leads the cell.
@@ -76,7 +74,7 @@ func (o *Orders) Take(r *forward.Request) {
 	logged := true
 	switch r.Kind {
 	case call.StartEmpty:
-		r.End(o.startEmpty(pastOf(&r.Request)).Result())
+		r.End(o.startEmpty(r.Founding).Result())
 		return
 	case call.DeclareLost:
 		if logged = len(o.givenUp(r)) > 0; !logged && r.Region == o.Region && o.gaveUpOwn {
@@ -141,23 +139,11 @@ func (o *Orders) givenUp(r *forward.Request) []topology.NodeID {
 	return nil
 }
 
-func pastOf(r *call.Request) lane.Past {
-	switch {
-	case !r.Founding:
-		return lane.MayHaveServed
-	case r.Again:
-		return lane.MayHaveBegun
-	}
-	return lane.NeverBegun
-}
-
-func (o *Orders) startEmpty(past lane.Past) call.Start {
+func (o *Orders) startEmpty(founding bool) call.Start {
 	switch {
 	case o.Replicator.Begun():
 		return call.Begun
-	case past != lane.NeverBegun && o.Replicator.PrepareToStartEmpty():
-		return call.Preparing
-	case o.Replicator.StartEmpty(past):
+	case o.Replicator.StartEmpty(founding):
 		return call.Starting
 	}
 	return call.Undecided

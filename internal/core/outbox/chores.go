@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/homestead-db/homestead/internal/base/partition"
-	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/redis/command"
 	"github.com/homestead-db/homestead/internal/redis/event"
@@ -39,9 +38,9 @@ type snapshots struct {
 
 func (p *pump) tickSnapshots(now time.Duration) {
 	switch s := &p.snapshots; {
-	case s.busy || now < s.retryAt || p.gapped || p.more || p.crowded(): // changes come first
+	case s.busy || now < s.retryAt || p.gapped || p.more || p.bytes > p.heldBytes/32: // changes come first
 	case s.page == nil:
-		if f := p.unscanned(); f != nil && p.Splits.Steady() {
+		if f := p.unscanned(); f != nil {
 			p.scanPage(*f)
 		}
 	case len(s.page.todo) > 0:
@@ -79,14 +78,10 @@ func (p *pump) succeeded(err error) bool {
 }
 
 func (p *pump) scanPage(f event.Feed) {
-	s, slots := &p.snapshots, p.Splits.Served()
+	s, slots := &p.snapshots, p.cluster.SlotsOf(p.shard)
 	cursor := max(p.progress.Scanned(f.ID), command.SurveyCursor(slots.First))
-	if cursor >= command.SurveyCursor(slots.End) { // a new shard has gone on from there
-		s.page = &page{feed: f, next: event.ScanDone}
-		return
-	}
 	c := newCall(call.Survey, nil, command.Program{Commands: [][][]byte{{[]byte("scan"), strconv.AppendUint(nil, cursor, 10), []byte("count"), []byte(pageKeys)}}})
-	c.Slot, c.Target, c.After, s.busy = slots.First, p.shard.Target(), p.replica.Lanes().Applied(), true
+	c.Slot, c.After, s.busy = slots.First, p.replica.Lanes().Applied(), true
 	p.call(c, func(step resp.Value, err error) {
 		if s.busy = false; !p.succeeded(err) {
 			return
@@ -129,7 +124,6 @@ type tending struct {
 	// streams are those in the shard, by some version of the catalog.
 	streams []*tended
 	version uint64
-	slots   topology.SlotRange
 }
 
 type tended struct {
@@ -141,11 +135,11 @@ type tended struct {
 
 func (p *pump) tickTending(now time.Duration) {
 	t := &p.tending
-	if catalog := p.feeds(); catalog.Version != t.version || p.Splits.Served() != t.slots {
-		t.streams, t.version, t.slots = nil, catalog.Version, p.Splits.Served()
+	if catalog := p.feeds(); catalog.Version != t.version {
+		t.streams, t.version = nil, catalog.Version
 		for _, f := range catalog.Feeds {
 			for number := range f.Streams {
-				if t.slots.Has(partition.Slot(partition.Of(f.Key(number)))) {
+				if p.cluster.ShardOf(partition.Slot(partition.Of(f.Key(number)))) == p.shard {
 					t.streams = append(t.streams, &tended{feed: f, number: number})
 				}
 			}

@@ -92,16 +92,15 @@ type delivery struct {
 }
 
 func newCourier(r *Relay) *courier {
-	return &courier{Relay: r, routes: make([]route, r.cluster.MaxShards()), queues: map[string]*queue{}, scanner: scanner{due: true}}
+	return &courier{Relay: r, routes: make([]route, r.cluster.Shards), queues: map[string]*queue{}, scanner: scanner{due: true}}
 }
 
-// routeOf numbers the range of slots that a send is for. Each is in one shard, and a split does not change them.
-func routeOf(cluster *topology.Cluster, s *event.Send) int {
-	return int(partition.Slot(s.To)) * cluster.MaxShards() / topology.Slots
+func shardOf(cluster *topology.Cluster, s *event.Send) topology.Shard {
+	return cluster.ShardOf(partition.Slot(s.To))
 }
 
 func (c *courier) enqueue(s event.Send) {
-	to, size := &c.routes[routeOf(c.cluster, &s)], s.Size()
+	to, size := &c.routes[shardOf(c.cluster, &s)], s.Size()
 	q := c.queues[string(s.To)]
 	if q != nil && q.stuck {
 		to.leave(&s)
@@ -250,7 +249,7 @@ func (c *courier) hear(e *event.Event) {
 		c.awaitRestore()
 		return
 	}
-	switch to := &c.routes[routeOf(c.cluster, &s)]; {
+	switch to := &c.routes[shardOf(c.cluster, &s)]; {
 	case !c.hasRoom(c.bytes, to.bytes), !to.open && !to.scanned:
 		c.closeRoute(to)
 		to.leave(&s)

@@ -31,20 +31,17 @@ type outlet struct {
 	// batches are those that the stream has yet to confirm. So many are sent, and so many calls have yet to end.
 	batches     []*batch
 	sent, calls int
-	// failed lasts until the next attempt, and taking says that the last call to end succeeded.
-	failed, taking bool
-	// movedAt is when the stream last took a batch, or the outlet was made.
-	movedAt, retryAt time.Duration
+	failed      bool
+	retryAt     time.Duration
 }
 
 type batch struct {
 	event.Batch
-	// It was begun from a cursor, with an entry of some date.
+	// round is that in which it was begun, from a cursor, with an entry of some date.
+	round uint64
 	from  stream.Cursor
 	date  stream.Date
 	bytes int
-	// events has those of all its entries.
-	events []byte
 	// encoded is nil until it has been sent. Its entries must not change after that.
 	encoded []byte
 }
@@ -52,21 +49,18 @@ type batch struct {
 func (p *pump) outletFor(f *event.Feed, number int) *outlet {
 	o := p.byKey[outletKey{f.ID, number}]
 	if o == nil {
-		o = &outlet{pump: p, feed: *f, number: number, stream: call.Stream(p.env.Random()), movedAt: p.env.Now()}
-		p.byKey[o.key()], p.outlets = o, append(p.outlets, o)
+		o = &outlet{pump: p, feed: *f, number: number, stream: call.Stream(p.env.Random())}
+		p.byKey[outletKey{f.ID, number}], p.outlets = o, append(p.outlets, o)
 	}
 	return o
 }
 
-func (o *outlet) key() outletKey { return outletKey{o.feed.ID, o.number} }
-
 func (o *outlet) begin(end *stream.Cursor, date stream.Date) *batch {
 	p := o.pump
-	b := &batch{Batch: event.Batch{Shard: p.shard, End: event.Cursor(*end)}, from: p.cursor, date: date}
+	b := &batch{Batch: event.Batch{Shard: p.shard, End: event.Cursor(*end)}, round: p.rounds, from: p.cursor, date: date}
 	if n := len(o.batches); n > 0 {
 		b.After = o.batches[n-1].End
 	}
-	b.events, b.Entries = make([]byte, 0, min(p.lastBytes*5/4, readBytes/len(p.byKey))), make([]event.Entry, 0, min(p.lastEntries*5/4, 128))
 	o.batches = append(o.batches, b)
 	return b
 }
@@ -84,16 +78,14 @@ func (o *outlet) add(entry *stream.Entry, e *event.Event, end *stream.Cursor) {
 		b.Entries, b.End = append(b.Entries, event.Entry{Lane: entry.Lane, Point: entry.Point}), event.Cursor(*end)
 	}
 	last := &b.Entries[len(b.Entries)-1]
-	from := len(b.events) - len(last.Events)
-	b.events = (&event.Event{Kind: e.Kind, Body: e.Body}).AppendTo(b.events)
-	last.Events = b.events[from:]
+	last.Events = (&event.Event{Kind: e.Kind, Body: e.Body}).AppendTo(last.Events)
 	b.bytes, o.pump.bytes = b.bytes+len(e.Body), o.pump.bytes+len(e.Body)
 }
 
 // tick sends what it can, and reports whether the outlet is still needed.
 func (o *outlet) tick(now time.Duration) bool {
 	if o.calls == 0 && len(o.batches) == 0 {
-		delete(o.pump.byKey, o.key())
+		delete(o.pump.byKey, outletKey{o.feed.ID, o.number})
 		return false
 	} else if o.failed && o.calls == 0 && now >= o.retryAt {
 		if o.failed, o.sent = false, 0; len(o.batches) > 0 {
@@ -115,13 +107,12 @@ func (b *batch) lead() {
 }
 
 func (b *batch) encode() {
-	b.encoded = b.Encode()
-	b.Entries, b.events = nil, nil
+	b.encoded = event.Encode(&b.Batch)
+	b.Entries = nil
 }
 
 func (o *outlet) send(b *batch) {
 	if b.encoded == nil {
-		o.pump.lastBytes, o.pump.lastEntries = len(b.events), len(b.Entries)
 		b.encode()
 	}
 	c := streamCall(call.Write, event.Append, &o.feed, o.number, b.encoded)
@@ -129,18 +120,13 @@ func (o *outlet) send(b *batch) {
 	o.calls++
 	o.pump.callInOrder(c, func(_ resp.Value, err error) {
 		if o.calls--; err != nil {
-			o.pump.trouble, o.failed, o.taking, o.retryAt = err, true, false, o.pump.env.Now()+retryPause
+			o.pump.trouble, o.failed, o.retryAt = err, true, o.pump.env.Now()+retryPause
 			return
 		}
-		o.taking, o.movedAt = true, o.pump.env.Now()
-		o.drop(slices.Index(o.batches, b) + 1) // the stream takes a batch only after those before it
+		confirmed := slices.Index(o.batches, b) + 1 // the stream takes a batch only after those before it
+		for _, b := range o.batches[:confirmed] {
+			o.pump.bytes -= b.bytes
+		}
+		o.batches, o.sent = slices.Delete(o.batches, 0, confirmed), max(o.sent-confirmed, 0)
 	})
-}
-
-// drop forgets the first few batches.
-func (o *outlet) drop(n int) {
-	for _, b := range o.batches[:n] {
-		o.pump.bytes -= b.bytes
-	}
-	o.batches, o.sent = slices.Delete(o.batches, 0, n), max(o.sent-n, 0)
 }

@@ -11,8 +11,6 @@ import (
 const (
 	// batchInterval is how long changes gather. A write to a stream costs as much as some dozens of its entries.
 	batchInterval = 80 * time.Millisecond
-	// They gather for longer while so many streams have some under way.
-	busyOutlets = 8
 	// Progress is stored every progressInterval, or every idleInterval while no write matches a feed.
 	progressInterval = time.Second
 	idleInterval     = 5 * time.Second
@@ -32,6 +30,7 @@ const (
 type pump struct {
 	*Relay
 	cursor  stream.Cursor
+	rounds  uint64 // of reading
 	reading bool
 	more    bool
 	readAt  time.Duration
@@ -40,9 +39,6 @@ type pump struct {
 	byKey   map[outletKey]*outlet
 	bytes   int
 	trouble error
-	busy    bool
-	// The size of the last batch that was sent is the best guess at the next one's.
-	lastBytes, lastEntries int
 
 	// saved is what has been stored, and urgent says that some change has been read since.
 	saved          stream.Cursor
@@ -52,56 +48,40 @@ type pump struct {
 	ableAt, keptAt time.Duration
 	gapped         bool
 
-	// stragglers are the streams that are left to the rear pump, if there is one. Both pumps have the same map.
-	stragglers map[outletKey]bool
-	rear       *pump
-	isRear     bool
-
 	snapshots snapshots
 	tending   tending
 }
 
 func newPump(r *Relay, now time.Duration) *pump {
 	start := r.Start()
-	return &pump{Relay: r, cursor: start, saved: start, more: true, byKey: map[outletKey]*outlet{}, stragglers: map[outletKey]bool{}, ableAt: now}
+	return &pump{Relay: r, cursor: start, saved: start, more: true, byKey: map[outletKey]*outlet{}, ableAt: now}
 }
 
 func (p *pump) idle() bool {
-	return p.bytes == 0 && (p.gapped || !p.more && p.cursor.Covers(p.changed)) && (p.rear == nil || p.rear.idle())
+	return p.bytes == 0 && (p.gapped || !p.more && p.cursor.Covers(p.changed))
 }
-
-// crowded reports whether the pump holds a quarter of what it may.
-func (p *pump) crowded() bool { return p.bytes > p.heldBytes/32 }
 
 func (p *pump) tick(now time.Duration, onDuty bool) {
-	p.forward(now, onDuty)
-	p.tickStragglers(now, onDuty)
-	p.save(now)
-	if onDuty {
-		p.tickSnapshots(now)
-		p.tickTending(now)
-	}
-}
-
-// forward takes changes from the log to their streams.
-func (p *pump) forward(now time.Duration, onDuty bool) {
 	interval := batchInterval
 	if p.gapped {
 		interval = progressInterval
 	} else if p.cursor.Covers(p.changed) {
 		interval = 3 * batchInterval // soon enough to find the entries in memory
-	} else if p.busy {
-		interval = 2 * batchInterval
 	}
 	if now-p.readAt >= interval && (p.gapped || !p.cursor.Covers(p.replica.Lanes().Applied())) {
 		p.more, p.readAt = true, now
 	}
 	for i := 0; i < readsPerTick && p.more && !p.reading && p.bytes < p.heldBytes/8; i++ {
 		p.reading = true
-		p.replica.Stream().Serve(&stream.Request{Op: stream.Read, Cursor: p.cursor, MaxBytes: readBytes, ForEvents: true}, p.takeEntries)
+		p.replica.Stream().Serve(&stream.Request{Op: stream.Read, Cursor: p.cursor, MaxBytes: readBytes}, p.takeEntries)
 	}
 	p.outlets = slices.DeleteFunc(p.outlets, func(o *outlet) bool { return !o.tick(now) })
 	p.tickGap(now, onDuty)
+	p.save(now)
+	if onDuty {
+		p.tickSnapshots(now)
+		p.tickTending(now)
+	}
 }
 
 func (p *pump) takeEntries(read *stream.Response) {
@@ -111,26 +91,39 @@ func (p *pump) takeEntries(read *stream.Response) {
 		return
 	}
 	catalog := p.feeds()
+	p.rounds++
 	for i := range read.Entries {
 		entry := &read.Entries[i]
 		for e := range event.All(entry.Events) {
-			p.urgent = p.urgent || e.Kind == event.Split
 			for _, id := range e.Feeds {
-				if f := catalog.Find(id); f != nil && e.ForFeeds() && p.serves(outletKey{id, int(e.Hash) % f.Streams}) {
+				if f := catalog.Find(id); f != nil && e.ForFeeds() {
 					p.outletFor(f, int(e.Hash)%f.Streams).add(entry, e, &read.Cursor)
 					p.urgent = true
 				}
 			}
 		}
 	}
-	p.cursor, p.busy = read.Cursor, len(p.byKey) >= busyOutlets
+	p.cursor = read.Cursor
+}
+
+// oldest returns the first batch that a stream has yet to confirm, if any.
+func (p *pump) oldest() (oldest *batch) {
+	for _, o := range p.outlets {
+		if len(o.batches) > 0 && (oldest == nil || o.batches[0].round < oldest.round) {
+			oldest = o.batches[0]
+		}
+	}
+	return oldest
 }
 
 func (p *pump) save(now time.Duration) {
 	if wait := now - p.savedAt; p.saving || wait < progressInterval || !p.urgent && wait < idleInterval {
 		return
 	}
-	safe, stored := p.confirmed(), p.progress.Cursor
+	safe, stored := p.cursor, p.progress.Cursor
+	if b := p.oldest(); b != nil {
+		safe = b.from
+	}
 	if safe == p.saved || !stored.Raise((*event.Cursor)(&safe)) {
 		return
 	}
@@ -149,7 +142,7 @@ func (p *pump) tickGap(now time.Duration, onDuty bool) {
 	server := p.replica.Stream()
 	switch {
 	case !p.gapped:
-		if p.ableAt = now; p.rear == nil && now-p.behindSince > standbyTime+idleInterval && now-p.keptAt > standbyTime {
+		if p.ableAt = now; now-p.behindSince > standbyTime+idleInterval && now-p.keptAt > standbyTime {
 			p.keptAt = now
 			hold := stream.Hold{Reader: reader, After: p.cursor.Positions(), For: gapTime / 2}
 			server.Serve(&stream.Request{Op: stream.Keep, Hold: hold}, func(*stream.Response) {})
@@ -169,17 +162,15 @@ func (p *pump) overtaken() bool {
 	return cursor.Raise(&p.progress.Cursor)
 }
 
-// declareGap goes on from the present, and has each of its streams give its readers an error.
+// declareGap goes on from the present, and has every stream give its readers an error.
 func (p *pump) declareGap() {
 	p.logger.Error("the feeds have a gap, as no replica's log goes back to where they stopped", "cause", p.trouble)
 	p.counts.Gaps++
+	p.rounds++
 	end, catalog := p.applied(), p.feeds()
-	date, _ := p.replica.Date()
 	for i := range catalog.Feeds {
 		for number := range catalog.Feeds[i].Streams {
-			if p.serves(outletKey{catalog.Feeds[i].ID, number}) {
-				p.outletFor(&catalog.Feeds[i], number).begin(&end, stream.Date(date.Latest)).Gap = true
-			}
+			p.outletFor(&catalog.Feeds[i], number).begin(&end, 0).Gap = true
 		}
 	}
 	p.cursor, p.gapped, p.urgent = end, false, true

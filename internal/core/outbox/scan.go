@@ -76,12 +76,12 @@ func (c *courier) scan() {
 			stuck[name] = true
 		}
 	}
-	data, slots, held, restored := c.replica.Store().Snapshot(), c.Splits.Served(), c.bytes, false
+	data, held, restored := c.replica.Store().Snapshot(), c.bytes, false
 	var err error
 	c.env.Background(func() {
 		defer data.Close()
-		err = command.Outboxes(data, slots, func(s event.Send) {
-			to := &found[routeOf(c.cluster, &s)]
+		err = command.Outboxes(data, c.cluster.SlotsOf(c.shard), func(s event.Send) {
+			to := &found[shardOf(c.cluster, &s)]
 			if to.open, restored = to.open && c.hasRoom(held, to.bytes), restored || s.Restored; to.open && !stuck[string(s.To)] {
 				held, to.bytes, to.heard = held+s.Size(), to.bytes+s.Size(), append(to.heard, s)
 			} else {

@@ -1,6 +1,9 @@
 package outbox
 
-import "cmp"
+import (
+	"cmp"
+	"time"
+)
 
 // Counts are of what a relay has done.
 type Counts struct {
@@ -20,9 +23,8 @@ type Status struct {
 	// LagSeconds is the age of the oldest change that has yet to reach its feed.
 	LagSeconds float64 `json:"feed_lag_seconds"`
 	// These say why the last attempt failed, if something is late.
-	SendTrouble  string `json:"send_trouble,omitempty"`
-	FeedTrouble  string `json:"feed_trouble,omitempty"`
-	SplitTrouble string `json:"split_trouble,omitempty"`
+	SendTrouble string `json:"send_trouble,omitempty"`
+	FeedTrouble string `json:"feed_trouble,omitempty"`
 }
 
 // LateSeconds is how long a send or a change may take before that is worth an operator's notice.
@@ -33,12 +35,11 @@ func (s *Status) Add(other Status) {
 	s.Delivered, s.Failed, s.Gaps, s.Waiting = s.Delivered+other.Delivered, s.Failed+other.Failed, s.Gaps+other.Gaps, s.Waiting+other.Waiting
 	s.OldestSeconds, s.LagSeconds = max(s.OldestSeconds, other.OldestSeconds), max(s.LagSeconds, other.LagSeconds)
 	s.SendTrouble, s.FeedTrouble = cmp.Or(s.SendTrouble, other.SendTrouble), cmp.Or(s.FeedTrouble, other.FeedTrouble)
-	s.SplitTrouble = cmp.Or(s.SplitTrouble, other.SplitTrouble)
 }
 
 // Status returns the relay's. Only one that is at work knows what is waiting.
 func (r *Relay) Status() Status {
-	s := Status{Counts: r.counts, SplitTrouble: r.mover.Trouble()}
+	s := Status{Counts: r.counts}
 	date, _ := r.replica.Date()
 	if c := r.courier; c != nil {
 		note := func(sends int, oldestMillis int64) {
@@ -62,9 +63,13 @@ func (r *Relay) Status() Status {
 		}
 	}
 	if p := r.pump; p != nil {
-		lag, cause := p.lag(date.Latest)
-		if s.LagSeconds = lag.Seconds(); s.LagSeconds > LateSeconds && cause != nil {
-			s.FeedTrouble = cause.Error()
+		if b := p.oldest(); b != nil && b.date != 0 {
+			s.LagSeconds = max(date.Latest-time.Duration(b.date), 0).Seconds()
+		} else if p.gapped {
+			s.LagSeconds = (r.env.Now() - r.behindSince).Seconds()
+		}
+		if s.LagSeconds > LateSeconds && p.trouble != nil {
+			s.FeedTrouble = p.trouble.Error()
 		}
 	}
 	return s

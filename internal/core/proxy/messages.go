@@ -53,7 +53,6 @@ func (r *Read) codeQuestion(c *wire.Codec) {
 	c.Bool(&r.NoMove)
 	if c.Bool(&r.InSession); r.InSession {
 		r.Session.Code(c)
-		wire.Int(c, &r.Target)
 	}
 }
 

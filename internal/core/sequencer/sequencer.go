@@ -18,7 +18,6 @@ import (
 	"github.com/homestead-db/homestead/internal/core/flow"
 	"github.com/homestead-db/homestead/internal/core/lane"
 	"github.com/homestead-db/homestead/internal/core/mobility"
-	"github.com/homestead-db/homestead/internal/core/split"
 	"github.com/homestead-db/homestead/internal/redis/command"
 	"github.com/homestead-db/homestead/internal/redis/event"
 	"github.com/homestead-db/homestead/internal/storage/store"
@@ -102,7 +101,6 @@ type Config struct {
 	Lane    lane.ID
 	Tenure  lane.Position
 	Store   *store.Bank
-	Splits  *split.State
 	Policy  *mobility.Policy
 	Budget  *budget.Budget
 	// Moves counts the handoffs of partitions that already had a home.
@@ -133,9 +131,6 @@ type Sequencer struct {
 	keeper   keeper
 	ages     ages
 	feeds    feeds
-	step     split.Result  // of the call that is running, if that is one of a split
-	closed   topology.Slot // the first slot that the tenure has closed, or topology.Slots
-	slots    topology.SlotRange
 
 	next      map[uint64]uint64 // the sequence number that each channel sends next
 	parked    parking
@@ -155,7 +150,6 @@ type response struct {
 func New(cfg Config) *Sequencer {
 	return &Sequencer{
 		Config: cfg, pending: cfg.Store.NewPending(), ages: ages{since: cfg.Env.Now()}, room: newRoom(),
-		closed: topology.Slots, slots: cfg.Cluster.SlotsOf(cfg.Shard),
 		next: make(map[uint64]uint64), drafts: make(map[uint64]*draft), parked: parking{queues: make(map[uint64]*queue)},
 	}
 }
@@ -182,7 +176,7 @@ func (s *Sequencer) Receive(from topology.Region, m *call.ForwardRequest) (early
 	if s.Regions.Stamped(m.Expiry) {
 		deadline = min(deadline, m.Expiry.Time)
 	}
-	if s.slots.Has(m.Request.Slot) {
+	if s.Cluster.ShardOf(m.Request.Slot) == s.Shard {
 		s.take(&task{ForwardRequest: *m, from: from, hash: partition.Hash(m.Request.Partition), deadline: deadline}, now)
 	}
 	return false

@@ -8,7 +8,6 @@ import (
 	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/core/lane"
 	"github.com/homestead-db/homestead/internal/core/sequencer"
-	"github.com/homestead-db/homestead/internal/core/split"
 )
 
 const (
@@ -24,16 +23,16 @@ func (s *Server) read(r *Request, respond func(*Response)) {
 	} else if leader := s.replica.Leader(); leader != 0 && leader != s.self {
 		s.env.Send(leader, &Query{}) // for the next read
 	}
-	if refusal := s.check(r); refusal != nil {
+	if refusal := s.check(&r.Cursor); refusal != nil {
 		respond(refusal)
 	} else if sources := s.replica.Lanes().Archived(r.Cursor.Positions(), maxEntries); len(sources) == 0 {
 		respond(s.gather(r, nil))
 	} else {
 		lanes := s.replica.Lanes()
 		s.replica.ReadBack(sources, r.MaxBytes, func(archive lane.Archive) {
-			if s.replica.Lanes() != lanes || s.unfit(r.ForEvents) != "" {
+			if s.replica.Lanes() != lanes || s.unfit() != "" {
 				respond(failure(Unavailable, "the replica has changed"))
-			} else if refusal := s.check(r); refusal != nil {
+			} else if refusal := s.check(&r.Cursor); refusal != nil {
 				respond(refusal)
 			} else {
 				respond(s.gather(r, archive))
@@ -44,12 +43,8 @@ func (s *Server) read(r *Request, respond func(*Response)) {
 
 // check returns nil if the replica can go on from a cursor. One that is merely ahead of the replica
 // will do, since that catches up within moments.
-func (s *Server) check(r *Request) *Response {
-	c := &r.Cursor
-	logs, splits := s.replica.Lanes().Logs, s.replica.Splits()
-	if !r.ForEvents && c[split.MoverLane(s.cluster, splits.Shard)].Position < splits.Own().Arrival.CopiedAt {
-		return failure(Gap, "the shard has been filled again")
-	}
+func (s *Server) check(c *Cursor) *Response {
+	logs := s.replica.Lanes().Logs
 	for id, point := range c {
 		switch {
 		case point == lane.Point{} && id >= len(logs):
@@ -116,7 +111,7 @@ func convert(id lane.ID, e *lane.Entry) (_ Entry, err error) {
 // watermark returns a leader's own.
 func (s *Server) watermark() (w Watermark, known bool) {
 	staleness, known := s.replica.Staleness()
-	if date, _ := s.replica.Date(); known && date != 0 && s.unfit(false) == "" {
+	if date, _ := s.replica.Date(); known && date != 0 && s.unfit() == "" {
 		return Watermark{date - Date(staleness), s.applied()}, true
 	}
 	return w, false

@@ -104,8 +104,6 @@ type Request struct {
 	Cursor   Cursor
 	MaxBytes int
 	Hold     Hold
-	// ForEvents says that the reader is the replica's own relay, which takes no effects, and so may read a new shard's copy. It is not encoded.
-	ForEvents bool
 }
 
 // Code implements wire.Value.
@@ -158,25 +156,6 @@ type Response struct {
 	Date Date
 
 	Holds []Held
-
-	// Splits is how often the cluster's shards have been doubled. Moves has those of this shard's slots, as of Cursor or later.
-	Splits int
-	Moves  []Move
-}
-
-// A Move says when a range of slots was closed in its former shard, or else when it was opened in its new one.
-type Move struct {
-	To   topology.Shard
-	Open bool
-	Date Date
-}
-
-// Code implements wire.Value.
-func (m *Move) Code(c *wire.Codec) {
-	wire.Int(c, &m.To)
-	c.Bool(&m.Open)
-	wire.Int(c, &m.Date)
-	c.Require(m.To < topology.Slots)
 }
 
 // Code implements wire.Value.
@@ -194,8 +173,6 @@ func (r *Response) Code(c *wire.Codec) {
 	r.Cursor.Code(c)
 	wire.Int(c, &r.Date)
 	wire.Slice(c, &r.Holds, maxHolds, (*Held).Code)
-	wire.Int(c, &r.Splits)
-	wire.Slice(c, &r.Moves, topology.Slots, (*Move).Code)
 }
 
 // A Hold asks a replica to keep the entries that a reader has yet to store.

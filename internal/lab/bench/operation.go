@@ -133,7 +133,7 @@ func (w *worker) send(op *operation) {
 // readsInConnection reports whether the operation is a read whose session is the
 // connection that it went out on.
 func (op *operation) readsInConnection() bool {
-	return op.account != nil && !op.Kind.IsWrite() && !op.Session && op.Level == driver.Default && op.connection != 0
+	return !op.Kind.IsWrite() && !op.Session && op.Level == driver.Default && op.connection != 0
 }
 
 func (op *operation) lane() driver.Lane {
@@ -233,11 +233,7 @@ func (w *worker) onReply(request *driver.Request, reply *driver.Reply, at time.D
 }
 
 func (w *worker) fullRetryBudget() float64 {
-	rate := w.rate
-	if w.Part.Region == "" {
-		rate /= float64(len(w.Workload.Regions))
-	}
-	return max(retryBudgetSeconds*rate, minRetryBudget)
+	return max(retryBudgetSeconds*w.rate/float64(len(w.Workload.Regions)), minRetryBudget)
 }
 
 func (w *worker) retry(op *operation, at time.Duration) bool {

@@ -25,14 +25,14 @@ const (
 
 // awaitReady waits until each node has said that it is ready, and founds the cluster if one asks.
 // A dev cluster has no folders but those in its own. So if it waits for others, that has been moved or copied.
-func (c *Cluster) awaitReady(ctx context.Context, emptied string) error {
+func (c *Cluster) awaitReady(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, readyTimeout)
 	defer cancel()
 	progress := time.NewTicker(progressInterval)
 	defer progress.Stop()
 
 	for _, n := range c.Manifest().Nodes {
-		lastOtherwise, askedAt := time.Now(), time.Now() // than waiting for folders
+		lastOtherwise := time.Now() // than waiting for folders
 		for why := CheckReady(ctx, n); why != nil; why = CheckReady(ctx, n) {
 			if err := c.checkAllAlive(); err != nil {
 				return err
@@ -43,17 +43,10 @@ func (c *Cluster) awaitReady(ctx context.Context, emptied string) error {
 			if strings.Contains(why.Error(), "`homestead found`") {
 				why = errors.Join(why, n.order(ctx, "FOUND"))
 			}
-			if time.Since(askedAt) >= time.Second {
-				askedAt = time.Now()
-				regions := c.lackingFolders(ctx)
-				if len(regions) == 0 {
-					lastOtherwise = askedAt
-				}
-				for region, leader := range regions {
-					if region == emptied || time.Since(lastOtherwise) >= movedAfter {
-						_ = leader.order(ctx, "LOST", "region:"+region) // which fails if no shard is waiting any more
-					}
-				}
+			if !strings.Contains(why.Error(), "last served from") {
+				lastOtherwise = time.Now()
+			} else if time.Since(lastOtherwise) >= movedAfter {
+				c.confirmMove(ctx)
 			}
 			select {
 			case <-ctx.Done():
@@ -73,15 +66,14 @@ func (c *Cluster) awaitReady(ctx context.Context, emptied string) error {
 // also end by itself, as a recovery hears from the last region or finishes a copy.
 const movedAfter = 10 * time.Second
 
-// lackingFolders returns the regions that wait for their own. It asks every node, as only a cell's leader says so.
-func (c *Cluster) lackingFolders(ctx context.Context) map[string]ManifestNode {
-	regions := map[string]ManifestNode{}
+func (c *Cluster) confirmMove(ctx context.Context) {
+	told := map[string]bool{}
 	for _, n := range c.Manifest().Nodes {
-		if why := fmt.Sprint(CheckReady(ctx, n)); strings.Contains(why, "last served from") && strings.Contains(why, "` in "+n.Region) {
-			regions[n.Region] = n
+		if !told[n.Region] {
+			told[n.Region] = true
+			_ = n.order(ctx, "LOST", "region:"+n.Region) // which fails where no shard is waiting
 		}
 	}
-	return regions
 }
 
 // order gives one, which the node goes on with if it takes longer than an answer may.

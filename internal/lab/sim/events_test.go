@@ -70,7 +70,7 @@ func (w *world) offer(via *process, c *call.Call, done func()) {
 	}
 	sent.Stream, sent.Done = call.Stream(w.nextStream()), func(*call.Call) { end(sent.Result) }
 	patience := 10 * millisecond
-	if l := via.life; l != nil && int(c.Target) <= l.shape.MaxShards() {
+	if l := via.life; l != nil {
 		patience = call.Timeout + 100*millisecond
 		l.do(func() { l.deliver(l.host.Prepare(sent)) })
 	}
@@ -98,11 +98,8 @@ func (w *world) askAny(kind call.Kind, key string, words ...string) (resp.Value,
 func (w *world) feedOrder(words ...string) (reply []byte) {
 	w.await(recoveryTime, func() string {
 		via := pick(w.random, w.processes...)
-		if via.life == nil {
-			return via.node.Name + " is down"
-		}
 		var err error
-		reply, err = outbox.Admin{Cluster: via.life.shape, Do: func(calls []*call.Call) { w.callAll(via, calls...) }, Lanes: via.confirmLanes}.Run(wordsOf(words))
+		reply, err = outbox.Admin{Cluster: w.cluster, Do: func(calls []*call.Call) { w.callAll(via, calls...) }, Lanes: via.confirmLanes}.Run(wordsOf(words))
 		return errorText(err)
 	})
 	return reply

@@ -14,47 +14,19 @@ import (
 // cell's. That is done only once two regions have each lost two disks, or one has and two nodes have restarted in each of the others,
 // or one of only two has. So a cluster that asks sooner makes no progress. In that last case the other region also has to be vouched for, if it has restarted.
 func (p *process) mourn(c *cell.Cell) {
-	p.excuseNewRegions(c)
 	if p.regions-p.added == 2 && p.node.Region < 2 && p.bereaved().Has(1-p.node.Region) && strings.Contains(c.Status().Waiting, "has restarted too") {
 		p.cover("operator: vouch for a region of two")
-		order := call.Request{Kind: call.Vouch, Slot: p.cluster.SlotsOf(c.Shard()).First, Target: c.Shard().Target()}
+		order := call.Request{Kind: call.Vouch, Slot: p.cluster.SlotsOf(c.Shard()).First}
 		p.life.deliver(p.life.host.Prepare(&call.Call{Request: order, Done: func(*call.Call) {}}))
 	}
 	for _, id := range c.Unmounted() {
-		if p.processes[id-1].node.Region == p.node.Region && (p.mayMourn() || p.isNew(p.node.Region, c.Shard())) {
+		if p.processes[id-1].node.Region == p.node.Region && p.mayMourn() {
 			p.cover("operator: declare a folder lost")
 			p.stopKeepers(c)
-			order := call.Request{Kind: call.DeclareNodeLost, Node: id, Slot: p.cluster.SlotsOf(c.Shard()).First, Target: c.Shard().Target()}
+			order := call.Request{Kind: call.DeclareNodeLost, Node: id, Slot: p.cluster.SlotsOf(c.Shard()).First}
 			p.life.deliver(p.life.host.Prepare(&call.Call{Request: order, Done: p.heedRefusal}))
 		}
 	}
-}
-
-// excuseNewRegions has an operator end a wait for a region that has no data because it has never counted.
-func (p *process) excuseNewRegions(c *cell.Cell) {
-	if p.counted == nil {
-		p.counted = map[topology.Shard]topology.RegionSet{}
-	}
-	p.counted[c.Shard()] |= c.Lanes().Membership.Counting()
-	for region := topology.Region(p.regions - p.added); int(region) < p.regions; region++ {
-		name, waiting := p.cluster.Regions[region], c.Status().Waiting
-		order := call.Request{Kind: call.DeclareLost, Region: region, Slot: p.cluster.SlotsOf(c.Shard()).First, Target: c.Shard().Target()}
-		if strings.HasPrefix(waiting, "word from "+name) && strings.Contains(waiting, "has restarted too") {
-			order.Kind = call.Vouch
-		} else if !strings.Contains(waiting, name+" answers, but has no data") {
-			continue
-		}
-		for _, q := range p.nodes() { // as the status of a damaged cell names only its damage
-			if p.isNew(region, c.Shard()) && (q == p || order.Kind == call.DeclareLost && q.node.Region != region && !q.silent()) {
-				q.cover("operator: go on without a new region")
-				q.life.deliver(q.life.host.Prepare(&call.Call{Request: order, Done: func(*call.Call) {}}))
-			}
-		}
-	}
-}
-
-func (w *world) isNew(region topology.Region, shard topology.Shard) bool {
-	return w.cluster.WasAdded(region) && !w.counted[shard].Has(region)
 }
 
 // keepers matches the former members that a status says to stop, before an order is taken.

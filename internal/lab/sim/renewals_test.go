@@ -193,14 +193,9 @@ func TestOneLostRegionOfTwoAndARebootOfTheOtherWaitForOrders(t *testing.T) {
 		w.unattended = true
 		_, restart := w.writeWithout((*world).reboot, partition)
 		all(w.wipe(w.nodesIn(usWest)...), restart)()
-		w.expectWaitFor(partition, w.nodesIn(usWest)...)
+		w.expectWaitFor(partition, w.nodes()...)
 		w.insist(usWest, call.DeclareLost, usWest)
-		w.run(8 * second)
-		w.expectRefusals(partition)
-		for _, region := range regions(usWest, usEast) {
-			waiting := w.leader(region).cells()[0].Status().Waiting
-			w.expect(strings.HasPrefix(waiting, "an operator's word that us-east-1, us-east-2, us-east-3 are on"), "status says: %s", waiting)
-		}
+		w.expectWaitFor(partition, w.nodesIn(usEast)...)
 		w.insist(usEast, call.DeclareLost, usEast)
 		w.expectNext(usWest, partition, 1)
 	})
@@ -216,7 +211,7 @@ func TestTwoRegionsMissTheirVolumesInTurn(t *testing.T) {
 			m.settleOnOthers(w.nodesIn(usEast)...)
 			w.must(w.write(w.gateway(usWest), partition))
 			all(w.reboot(w.nodes()...), m.swap(w.nodes()...))()
-			w.expectWaitFor(partition, w.nodesIn(usWest)...)
+			w.expectWaitFor(partition, w.nodes()...)
 			m.swap(w.nodes()...)()
 			w.expectNext(usWest, partition, 1)
 		})

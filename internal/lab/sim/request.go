@@ -12,7 +12,6 @@ import (
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/core/lane"
 	"github.com/homestead-db/homestead/internal/lab/history"
-	"github.com/homestead-db/homestead/internal/lab/noise"
 	"github.com/homestead-db/homestead/internal/redis/command"
 	"github.com/homestead-db/homestead/internal/redis/resp"
 )
@@ -83,11 +82,8 @@ func (w *world) callFor(r *request) *call.Call {
 	if c.Stream == 0 {
 		c.Stream = call.Stream(w.nextStream())
 	}
-	if r.via != nil {
-		c.Target = r.via.shardOf(c.Slot).Target()
-	}
 	if r.token != nil {
-		c.Session = r.token[c.Target-1]
+		c.Session = r.token[w.cluster.ShardOf(c.Slot)]
 		c.After = c.Session.Positions
 	}
 	c.Program.Mode = command.Atomic
@@ -140,7 +136,7 @@ func (w *world) callFor(r *request) *call.Call {
 		run(append([]string{"EXISTS"}, slices.Repeat([]string{guard}, 200)...)...)
 	}
 	if key := "b{" + r.Partition + "}"; r.ballast > 0 && r.Kind == history.Write {
-		run("SET", key, noise.Of(key, r.ballast))
+		run("SET", key, ballastOf(key, r.ballast))
 	} else if r.ballast > 0 {
 		run("GET", key)
 	}
@@ -174,7 +170,7 @@ func (w *world) settle(r *request, c *call.Call) {
 		w.end(r, history.Unknown, string(c.Reply))
 		return
 	case r.token != nil:
-		r.token[c.Target-1].Merge(c.Cursor())
+		r.token[w.cluster.ShardOf(c.Slot)].Merge(c.Cursor())
 	}
 	switch reply, _, err := resp.ParseReply(c.Reply); {
 	case err == nil && r.Guarded && reply.IsError() && strings.HasPrefix(string(reply.Bytes), "ABORTED"):
@@ -183,7 +179,7 @@ func (w *world) settle(r *request, c *call.Call) {
 		w.end(r, history.Refused, string(reply.Bytes))
 	case err == nil && !reply.IsError() && w.decode(r, reply):
 		if r.Kind == history.Write {
-			w.receipts = append(w.receipts, receipt{r.Partition, r.Position, c.Seen, w.cluster.Route(c.Slot, c.Target)})
+			w.receipts = append(w.receipts, receipt{r.Partition, r.Position, c.Seen})
 		}
 		w.end(r, history.OK, "")
 	default:
@@ -257,15 +253,15 @@ func (w *world) order(region topology.Region, kind call.Kind, about topology.Reg
 func (w *world) command(region topology.Region, order call.Request) (taken *int) {
 	taken = new(int)
 	for shard := range topology.Shard(w.shards) {
-		order.Slot, order.Target = w.cluster.SlotsOf(shard).First, shard.Target()
+		order.Slot = w.cluster.SlotsOf(shard).First
 		c := &call.Call{Request: order}
 		c.Done = func(c *call.Call) {
-			if c.Outcome == call.Answered && !c.Is(call.Preparing) {
+			if c.Outcome == call.Answered {
 				*taken++
 			}
 			w.heedRefusal(c)
 		}
-		if l := w.gateway(region).life; l != nil && int(shard) < l.shape.MaxShards() {
+		if l := w.gateway(region).life; l != nil {
 			l.do(func() { l.deliver(l.host.Prepare(c)) })
 		}
 	}

@@ -22,7 +22,6 @@ func (w *world) startAgainWithout(partition string) mounts {
 	m := w.unattendedMounts()
 	w.watch.stopped, w.watch.rivalry, w.receipts, w.history.Ops = true, true, nil, nil
 	m.swap(w.nodes()...)
-	w.reboot(w.nodes()...) // as marks would show how far the old history went
 	for _, p := range w.nodes() {
 		p.folder.founding = m.other[p].founding
 	}
@@ -39,31 +38,6 @@ func TestAFolderThatReturnsAfterStartEmptyIsSetAside(t *testing.T) {
 		m, p := w.startAgainWithout(w.homed(usWest, "user")), pick(w.random, w.nodes()...)
 		m.swap(p)()
 		w.until("the data's being set aside", func() bool { return len(p.givenUp()) == 1 })
-	})
-}
-
-// The old history has had more recoveries than the new, and every cell has to choose between their logs.
-func TestFoldersThatReturnAfterStartEmptyOutrankNobody(t *testing.T) {
-	t.Parallel()
-	playOn(t, referenceLayout(), 2, func(w *world) {
-		for range 2 {
-			w.reboot(w.nodes()...)()
-			w.run(second)
-			w.await(recoveryTime, w.unsettled)
-		}
-		partition, old := w.homed(usWest, "user"), []*process{}
-		m := w.startAgainWithout(partition)
-		w.expectNext(usWest, partition, 1)
-		m.settle()
-		for region := range topology.Region(w.regions) {
-			old = append(old, pick(w.random, w.nodesIn(region)...))
-		}
-		all(w.reboot(w.nodes()...), m.swap(old...))()
-		m.settle()
-		w.expectNext(usWest, partition, 2)
-		for _, p := range w.nodes() {
-			w.expect(len(p.givenUp()) > 0 == slices.Contains(old, p), "%s has set aside %v", p.node.Name, p.givenUp())
-		}
 	})
 }
 

@@ -16,7 +16,6 @@ import (
 var (
 	sizes     = flag.String("sizes", "0.15,1.5", "gigabytes of orders to measure at")
 	memoryMiB = flag.Int64("memory", 256, "the store's, in MiB")
-	digest    = flag.Bool("digest", true, "whether to read the whole shard at each size")
 )
 
 // BenchmarkGrowth grows a shard by the reference workload's writes, and at each size reports what
@@ -83,13 +82,7 @@ func (r *run) measure(b *testing.B, payloadBytes int64) {
 	r.measureReads(b, "absent", 100_000, r.readAbsentKey)
 	r.measureReads(b, "cart", 100_000, r.readCart)
 	b.ReportMetric(float64(heapBytes()-emptyHeap)/(1<<20), "heap-MiB")
-	b.ReportMetric(float64(r.data.Stats().CachedBytes)/(1<<20), "cache-MiB")
-	if *digest {
-		r.measureDigest(b, payloadBytes)
-	}
-}
 
-func (r *run) measureDigest(b *testing.B, payloadBytes int64) {
 	snapshot := r.shard.Snapshot()
 	defer snapshot.Close()
 	began, reads := time.Now(), r.disk.reads.Load()

@@ -65,7 +65,7 @@ type home struct {
 	effects, reply []byte
 }
 
-const homes = 16
+const homes = 4
 
 func newShop(json bool) *shop { return newShopOf(users, slots, json) }
 
@@ -156,8 +156,22 @@ const batchWrites = 256
 func (s *home) serve(payloadBytes int64, made chan<- []byte) {
 	for s.orders*orderBytes < payloadBytes {
 		u := s.visitor(1)
+		cart, balance := u.key("cart"), u.key("balance")
 		for range visitWrites {
-			s.shopAs(u)
+			field := strconv.Itoa(s.random.IntN(8))
+			switch n := s.random.IntN(100); {
+			case n < 60:
+				s.write(u, false, words("HSET", cart, field, s.noise(48)))
+			case n < 75:
+				s.write(u, false, words("HDEL", cart, field))
+			case n < 85:
+				s.write(u, true, words("INCRBY", balance, "1000"))
+			default:
+				ledger.FillHistory(&s.request, uint64(u.number), u.orders, ledger.Placed, s.shape)
+				s.write(u, true, words("DECRBY", balance, "1"), words("SET", u.order(u.orders), s.request.Payload), words("DEL", cart))
+				u.orders++
+				s.orders++
+			}
 		}
 		if s.writes%batchWrites == 0 {
 			made <- s.effects
@@ -169,25 +183,6 @@ func (s *home) serve(payloadBytes int64, made chan<- []byte) {
 	}
 	made <- s.effects
 	s.effects = nil
-}
-
-// shopAs makes one write of a visit.
-func (s *home) shopAs(u *user) {
-	cart, balance := u.key("cart"), u.key("balance")
-	field := strconv.Itoa(s.random.IntN(8))
-	switch n := s.random.IntN(100); {
-	case n < 60:
-		s.write(u, false, words("HSET", cart, field, s.noise(48)))
-	case n < 75:
-		s.write(u, false, words("HDEL", cart, field))
-	case n < 85:
-		s.write(u, true, words("INCRBY", balance, "1000"))
-	default:
-		ledger.FillHistory(&s.request, uint64(u.number), u.orders, ledger.Placed, s.shape)
-		s.write(u, true, words("DECRBY", balance, "1"), words("SET", u.order(u.orders), s.request.Payload), words("DEL", cart))
-		u.orders++
-		s.orders++
-	}
 }
 
 func (s *home) noise(length int) []byte {

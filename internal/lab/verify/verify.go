@@ -3,14 +3,12 @@
 package verify
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
 	mathrand "math/rand/v2"
-	"strings"
 	"sync"
 	"time"
 
@@ -91,25 +89,13 @@ func Run(ctx context.Context, cluster *Cluster, options Options) (*history.Histo
 	return &in.history, report, nil
 }
 
-// reach returns nil if some endpoint takes requests. Others may be down, and the partition may be refused just now.
-func (t *Target) reach(partition string) (first error) {
-	for _, e := range t.Endpoints {
-		_, err := t.call(e, "HS.HOME", partition)
-		if err == nil || strings.HasPrefix(err.Error(), "TRYAGAIN") {
-			return nil
-		}
-		first = cmp.Or(first, fmt.Errorf("%s: %w", e.Name, err))
-	}
-	return first
-}
-
 // Record loads any cluster until during returns, and gives what the clients saw,
 // for a later Judge. It causes no faults. Recorders that run at the same time under
 // the same name share their partitions. There is a history even if there is an error.
 func Record(ctx context.Context, target *Target, name string, seed uint64, during func()) (*history.History, error) {
 	r := newRecorder(target, name)
-	if err := target.reach(name); err != nil {
-		return &r.history, err
+	if _, err := target.call(target.Endpoints[0], "HS.HOME", name); err != nil {
+		return &r.history, fmt.Errorf("%s: %w", target.Endpoints[0].Name, err)
 	}
 	var watchers sync.WaitGroup
 	watching, stop := context.WithCancel(ctx)

@@ -217,16 +217,6 @@ func TestAWrongPasswordStopsARecorderAtOnce(t *testing.T) {
 	}
 }
 
-func TestARecorderBeginsWhileTheFirstNodeIsDown(t *testing.T) {
-	target := startFake(t, "")
-	down := target.Endpoints[0]
-	down.Addr = "" // which cannot be dialled
-	target.Endpoints = append([]Endpoint{down}, target.Endpoints...)
-	if _, err := Record(t.Context(), target, "run", 1, func() {}); err != nil {
-		t.Fatal(err)
-	}
-}
-
 func FuzzSettle(f *testing.F) {
 	for _, reply := range []string{":16\r\n", "*2\r\n$1\r\nt\r\n*1\r\n$-1\r\n", "-TRYAGAIN: no\r\n", "*1\r\n+region\r\n"} {
 		f.Add([]byte(reply))

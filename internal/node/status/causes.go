@@ -90,7 +90,6 @@ func (c Cluster) causes() (lines []string) {
 	lines = append(lines, c.clusterTroubles()...)
 	trouble("", func(n NodeHealth) string { return n.Refusal })
 	trouble("", func(n NodeHealth) string { return n.Disk })
-	trouble("cannot use the bucket for history: ", func(n NodeHealth) string { return n.Bucket })
 	waits(true)
 	trouble("", func(n NodeHealth) string { return n.Reload })
 	trouble("", func(n NodeHealth) string { return n.Certificate })

@@ -2,7 +2,6 @@ package status
 
 import (
 	"fmt"
-	"strings"
 	"time"
 
 	"github.com/homestead-db/homestead/internal/core/outbox"
@@ -30,14 +29,6 @@ func eventLines(s outbox.Status) (lines []string) {
 	add(s.Waiting > 0, s.SendTrouble, "Sends waiting: %d, the oldest for %v", s.Waiting, age(s.OldestSeconds))
 	add(s.Failed > 0, "", "Sends that have failed since the nodes started: %d. They are in the stream %s", s.Failed, event.ErrorsKey)
 	add(s.LagSeconds > outbox.LateSeconds, s.FeedTrouble, "The feeds are %v behind", age(s.LagSeconds))
-	add(s.SplitTrouble != "", s.SplitTrouble, "The split of the shards is held up")
 	add(s.Gaps > 0, "", "The feeds have lost changes, so their readers have been given an error")
 	return lines
-}
-
-// heedEvents is for the one cause of late events that no other line shows. Any other is an outage, a full disk or overload.
-func (a *adviser) heedEvents() {
-	if strings.HasPrefix(a.Events.SendTrouble, "WRONGTYPE") {
-		a.add(safe, "Delete the key that the sends wait for, as its name belongs to a stream of failed sends")
-	}
 }

@@ -49,12 +49,3 @@ func TestARegionWithoutAnyReplicaIsExplained(t *testing.T) {
 		t.Error(c)
 	}
 }
-
-func TestAFailingBucketIsNamedWithItsCause(t *testing.T) {
-	roster, answers := healthyRegion()
-	answers[2].Status.Bucket = "access denied"
-	text := Summarize(roster, answers).String()
-	if !strings.Contains(text, "r-3: cannot use the bucket for history: access denied") {
-		t.Error(text)
-	}
-}

@@ -65,8 +65,6 @@ type Node struct {
 	// Slow is its Slowness, and LimitsMet are those at which its clients have lately been refused.
 	Slow      string   `json:"slow,omitempty"`
 	LimitsMet []string `json:"limits_met,omitempty"`
-	// Bucket says why requests to its bucket for history fail.
-	Bucket string `json:"bucket,omitempty"`
 	// GivenUp are the folders with data that it has set aside.
 	GivenUp []string `json:"given_up,omitempty"`
 	// Refusal says why a peer that it has just reached would not talk to it, or it to that peer.
@@ -143,7 +141,6 @@ type NodeHealth struct {
 	Disk        string   `json:"disk,omitempty"`
 	Slow        string   `json:"slow,omitempty"`
 	LimitsMet   []string `json:"limits_met,omitempty"`
-	Bucket      string   `json:"bucket,omitempty"`
 	GivenUp     []string `json:"given_up,omitempty"`
 	Refusal     string   `json:"refusal,omitempty"`
 	Certificate string   `json:"certificate,omitempty"`
@@ -215,7 +212,7 @@ func summarizeRegion(name string, roster Roster, answers []Answer) Region {
 		s := answers[i].Status
 		node := NodeHealth{Member: member, Version: s.Version, Ready: s.Ready, Replicas: len(s.Cells), Waiting: s.Waiting}
 		node.GivenUp, node.Disk, node.Refusal, node.Certificate, node.Reload = s.GivenUp, s.Disk, s.Refusal, s.Certificate, s.Reload
-		node.Slow, node.LimitsMet, node.Bucket = s.Slow, s.LimitsMet, s.Bucket
+		node.Slow, node.LimitsMet = s.Slow, s.LimitsMet
 		if !s.Clock.Unknown || s.Refusal == "" { // or else that is why it hears no other clock
 			node.Clock = s.Clock.Trouble()
 		}

@@ -38,10 +38,6 @@ var shortages = []shortage{
 		[]string{"processors", "shard", "connection", "lane", "overload"}, "more come than can be served",
 		"Shed load, or add nodes. To see whether a few users cause it", true,
 	},
-	{
-		[]string{"clients"}, "there are too many connections",
-		"Close idle connections, or make clients' pools smaller. If INFO clients shows a maxclients under 20000, raise the limit on open files", false,
-	},
 	{[]string{"expensive"}, "some take too long", "Split up the requests that SLOWLOG GET shows on the nodes that refuse", false},
 	{[]string{"memory", "buffers"}, "memory is short", "Send smaller pipelines, or raise the nodes' `memory`", false},
 	{[]string{"disk"}, "disks cannot be read fast enough", "Add memory or faster disks", false},
@@ -76,8 +72,6 @@ func (a *adviser) heedWarnings() {
 	if b := a.Backup; b != nil && b.Trouble != "" && (len(b.Lacking) > 0 || b.AgeSeconds > 10) { // or else it has got over that
 		a.add(safe, "Remove the cause of the backup's failure, and it goes on by itself")
 	}
-	having("", func(n NodeHealth) string { return n.Bucket },
-		`Restore the bucket for history of %s, or see "If the bucket fails" in docs/history-bucket.md`)
 	for _, s := range shortages {
 		switch {
 		case len(a.namesOf(s.affects)) == 0:

@@ -128,22 +128,3 @@ func (h *home) measure(b *testing.B, next func(i int) *Program) {
 	}
 	b.ReportMetric(float64(logged)/float64(b.N), "logged-B")
 }
-
-// BenchmarkQueue takes one entry of a long stream and acknowledges another, while 2,000 are pending.
-func BenchmarkQueue(b *testing.B) {
-	const pending = 2000
-	h, read := newHome(b), program(Single, "xreadgroup group g c count 1 streams q >")
-	h.do("xgroup create q g 0 mkstream")
-	for i := range max(100_000, b.N+pending) {
-		h.do(fmt.Sprint("xadd q ", i+1, " f ", largeValue[:100]))
-	}
-	for range pending {
-		h.write(read)
-	}
-	b.ReportAllocs()
-	b.ResetTimer()
-	for i := range b.N {
-		h.write(read)
-		h.check(fmt.Sprint("xack q g ", i+1), ":1")
-	}
-}

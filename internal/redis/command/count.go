@@ -43,16 +43,16 @@ func (p *Program) CountRequest() (q CountRequest, ok bool) {
 // keysInPassing take about a twentieth of a second to count.
 const keysInPassing = 200_000
 
-// CountKeys counts users' keys in the slots before end. As in Valkey, one that is overdue counts until it is deleted.
-func CountKeys(sn *store.Snapshot, end topology.Slot, inPassing bool) (c keycount.Count, err error) {
+// CountKeys counts users' keys. As in Valkey, one that is overdue counts until it is deleted.
+func CountKeys(sn *store.Snapshot, inPassing bool) (c keycount.Count, err error) {
 	tooMany := func() bool { return inPassing && c.Keys > keysInPassing }
 	count := func(n *int64, space store.Space, from, to []byte, prefixBytes int) {
 		if err == nil && !tooMany() {
 			err = sn.EachKey(space, from, to, func(slot topology.Slot, key []byte) bool {
-				if slot < end && !partition.Hidden(slot, key[prefixBytes:]) {
+				if !partition.Hidden(slot, key[prefixBytes:]) {
 					*n++
 				}
-				return slot < end && !tooMany()
+				return !tooMany()
 			})
 		}
 	}

@@ -38,22 +38,9 @@ func (o *object) editablePage(number uint64) page {
 	}
 	const roomBytes = 64
 	stored := o.page(number)
-	edited := append(o.scratch(len(stored)+roomBytes), stored...)
+	edited := append(make(page, 0, len(stored)+roomBytes), stored...)
 	o.setDraft(number, draft{stored, edited})
 	return edited
-}
-
-// scratch returns an empty page with room for so many bytes, which lasts until the object is closed.
-func (o *object) scratch(n int) page {
-	const arenaBytes = 16 << 10
-	if n > arenaBytes/8 {
-		return make(page, 0, n)
-	} else if len(o.arena)+n > cap(o.arena) {
-		o.arena = make([]byte, 0, min(2*(cap(o.arena)+n), arenaBytes))
-	}
-	from := len(o.arena)
-	o.arena = o.arena[:from+n]
-	return o.arena[from : from : from+n]
 }
 
 func (o *object) setPage(number uint64, p page) {
@@ -68,7 +55,7 @@ func (o *object) setDraft(number uint64, d draft) {
 }
 
 func (o *object) savePages() {
-	if len(o.drafts) == 0 {
+	if o.drafts == nil {
 		return
 	}
 	numbers := slices.AppendSeq(make([]uint64, 0, 16), maps.Keys(o.drafts))
@@ -90,15 +77,4 @@ func (o *object) savePages() {
 func (o *object) pageKey(number uint64) []byte {
 	o.r.key = binary.AppendUvarint(append(appendID(o.r.key[:0], o.id), pageTag), number)
 	return o.r.key
-}
-
-// emptyDrafts returns the object's map for another command to use, unless that has grown large.
-func (o *object) emptyDrafts() map[uint64]draft {
-	const keptDrafts = 32
-	if len(o.drafts) > keptDrafts {
-		return nil
-	} else if len(o.drafts) > 0 {
-		clear(o.drafts)
-	}
-	return o.drafts
 }

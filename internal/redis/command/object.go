@@ -34,7 +34,6 @@ type object struct {
 	owned bool
 	// drafts holds the edited pages, by number.
 	drafts map[uint64]draft
-	finger finger
 	// wasSpread describes the stored value, and fed says that it is a feed's stream.
 	wasSpread, fed bool
 	// plainPages are those of a feed's stream that have been decompressed.
@@ -45,7 +44,7 @@ type object struct {
 	edits   []page
 
 	// These buffers outlive the command.
-	storeKey, buffer, arena []byte
+	storeKey, buffer []byte
 }
 
 // open looks a key up. A missing key has noKind, and so has an overdue one,
@@ -127,7 +126,7 @@ func (r *Runner) closeObjects() {
 // abandonObjects releases the open objects without saving them.
 func (r *Runner) abandonObjects() {
 	for _, o := range r.objects[:r.opened] {
-		*o = object{r: r, storeKey: recycle(o.storeKey), buffer: recycle(o.buffer), arena: o.arena[:0], drafts: o.emptyDrafts()}
+		*o = object{r: r, storeKey: recycle(o.storeKey), buffer: recycle(o.buffer)}
 	}
 	r.opened = 0
 }
@@ -197,7 +196,7 @@ func (o *object) become(k kind) {
 		r.key = appendID(r.key[:0], o.id)
 		r.tx.DropMembers(r.key)
 	}
-	o.record, o.finger = record{kind: k}, finger{}
+	o.record = record{kind: k}
 	o.changed, o.replaced, o.owned, o.drafts = true, true, false, nil
 }
 

@@ -1,10 +1,6 @@
 package command
 
-import (
-	"slices"
-
-	"github.com/homestead-db/homestead/internal/redis/resp"
-)
+import "github.com/homestead-db/homestead/internal/redis/resp"
 
 // The methods here append to the reply. Those that can be a command's whole
 // reply return a nil error, so that a handler can end with them.
@@ -71,13 +67,6 @@ func (r *Runner) mapping(n int) {
 func (r *Runner) addBulk(b []byte) {
 	if r.makeRoom(len(b)) {
 		r.out = resp.AppendBulk(r.out, b)
-	}
-}
-
-// expectBulks grows a brief reply just once for several strings, on the guess that all are the size of the next.
-func (r *Runner) expectBulks(count, bytes int) {
-	if bytes > cap(r.out)-len(r.out) {
-		r.out = slices.Grow(r.out, max(0, min(count*(bytes+bytes/8), briefBytes/2-len(r.out))))
 	}
 }
 

@@ -174,7 +174,7 @@ func (r *Runner) receive(s *event.Send, first bool) (failed bool) {
 		r.stepsLeft = MaxHomeSteps
 	}
 	if returned || isFailure(s, []byte(event.ErrorsKey)) { // someone has put another value in the stream's place, so it waits
-		r.refuse(replyError(err.Error() + ", at '" + quote(s.Command[1]) + "'"))
+		r.refuse(err)
 		return false
 	}
 	words := failureWords(event.ErrorsKeyOf(s.From), "from", string(s.From), "to", string(s.To), "time", strconv.FormatInt(s.AtMillis, 10), "error", err.Error())

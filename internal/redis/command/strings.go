@@ -158,11 +158,9 @@ func delifeq(r *Runner, args [][]byte) error {
 
 func mget(r *Runner, args [][]byte) error {
 	r.array(len(args) - 1)
-	for i, key := range args[1:] {
+	for _, key := range args[1:] {
 		if o := r.open(key); o.kind == stringKind {
-			text := o.text()
-			r.expectBulks(len(args)-1-i, len(text))
-			r.addBulk(text)
+			r.addBulk(o.text())
 		} else {
 			r.addOptional(nil, false)
 		}

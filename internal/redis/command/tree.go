@@ -31,13 +31,6 @@ func (e entry) link() link {
 	return link{number, int(count), entry{e.name, rest}}
 }
 
-// A finger is the leaf at which a command's last search of a tree ended, with the rank of its first member.
-// The next search or walk mostly belongs there too. Any change to the tree clears it.
-type finger struct {
-	leaf        page
-	rank, count int
-}
-
 func (p page) appendLink(l link) page {
 	value := make([]byte, 0, 3*binary.MaxVarintLen64)
 	value = binary.AppendUvarint(binary.AppendUvarint(value, l.number), uint64(l.count))
@@ -50,25 +43,14 @@ func (o *object) walk(skip int, dir direction, yield func(entry) bool) {
 	if dir == descending {
 		first, last = last, first
 	}
-	before := first.length()
-	if (skip >= before || o.walkPage(first, 0, skip, dir, yield)) && o.walkTree(max(skip-before, 0), dir, yield) {
+	if o.walkPage(first, 0, skip, dir, yield) && o.walkPage(o.payload, o.height, max(skip-first.length(), 0), dir, yield) {
 		o.walkPage(last, 0, max(skip+last.length()-o.count, 0), dir, yield)
 	}
 }
 
-func (o *object) walkTree(skip int, dir direction, yield func(entry) bool) bool {
-	if f := o.finger; dir == ascending && skip >= f.rank && skip < f.rank+f.count {
-		if !o.walkPage(f.leaf, 0, skip-f.rank, dir, yield) {
-			return false
-		}
-		skip = f.rank + f.count
-	}
-	return o.walkPage(o.payload, o.height, skip, dir, yield)
-}
-
 func (o *object) walkPage(p page, height, skip int, dir direction, yield func(entry) bool) bool {
-	if height == 0 && (skip == 0 || dir == ascending) {
-		return p[p.offset(skip):].each(dir, yield)
+	if height == 0 && skip == 0 {
+		return p.each(dir, yield)
 	}
 	return p.each(dir, func(e entry) bool {
 		if height == 0 {
@@ -106,15 +88,9 @@ func (o *object) at(rank int) (found entry) {
 // search counts the members in the tree that satisfy before, all of which
 // must precede those that do not.
 func (o *object) search(before func(entry) bool) (rank int) {
-	if f := &o.finger; f.count > 0 && o.r.step() {
-		if n := f.leaf.search(before); n > 0 && n < f.count {
-			return f.rank + n
-		}
-	}
 	p := page(o.payload)
-	var child link
 	for range o.height {
-		child = link{}
+		var child link
 		for len(p) > 0 {
 			var e entry
 			e, p = p.next()
@@ -130,7 +106,6 @@ func (o *object) search(before func(entry) bool) (rank int) {
 		}
 		p = o.page(child.number)
 	}
-	o.finger = finger{p, rank, child.count}
 	return rank + p.search(before)
 }
 
@@ -167,9 +142,8 @@ func (o *object) splice(rank, cut int, add page) {
 // spliceTree edits the tree, and makes it as tall as it needs to be.
 func (o *object) spliceTree(rank, cut int, add page) {
 	o.r.stepsLeft -= min(o.height, 1) // for the path
-	o.finger = finger{}
 	o.own()
-	root := o.splicePage(o.payload, o.height, rank, cut, add, add.length())
+	root := o.splicePage(o.payload, o.height, rank, cut, add)
 	for o.overfull(root, o.height) {
 		if o.payload = root; !o.spread() {
 			o.spreadOut()
@@ -192,12 +166,12 @@ func (o *object) spliceTree(rank, cut int, add page) {
 	o.payload = root
 }
 
-// splicePage edits p in place, and adds so many members. The result may be empty or overfull.
-func (o *object) splicePage(p page, height, rank, cut int, add page, added int) page {
+// splicePage edits p in place. The result may be empty or overfull.
+func (o *object) splicePage(p page, height, rank, cut int, add page) page {
 	if height == 0 {
 		return p.splice(rank, cut, add)
 	}
-	links := o.scratch(128)
+	links := make(page, 0, 128)
 	from, rest := 0, p
 	for len(rest) > 0 && cut+len(add) > 0 {
 		var e entry
@@ -220,14 +194,10 @@ func (o *object) splicePage(p page, height, rank, cut int, add page, added int) 
 				links = o.appendLinks(links.append(e), 0, slices.Clone(add), 0)
 			}
 		default:
-			child := o.splicePage(o.editablePage(l.number), height-1, rank, n, add, added)
-			if o.overfull(child, height-1) {
-				links = o.appendLinks(links, l.number, child, height-1)
-			} else {
-				links = o.appendLink(links, link{number: l.number, count: l.count - n + added}, child, height-1)
-			}
+			child := o.splicePage(o.editablePage(l.number), height-1, rank, n, add)
+			links = o.appendLinks(links, l.number, child, height-1)
 		}
-		rank, cut, add, added = 0, cut-n, nil, 0
+		rank, cut, add = 0, cut-n, nil
 	}
 	return slices.Replace(p, from, len(p)-len(rest), links...)
 }
@@ -252,11 +222,7 @@ func (o *object) appendLinks(links page, number uint64, p page, height int) page
 		links = o.appendLinks(links, number, p[:half:half], height)
 		return o.appendLinks(links, 0, p[half:], height)
 	}
-	return o.appendLink(links, link{number: number, count: membersBelow(p, height)}, p, height)
-}
-
-// appendLink is appendLinks for a page that stays whole, and whose members have been counted.
-func (o *object) appendLink(links page, l link, p page, height int) page {
+	l := link{count: membersBelow(p, height)}
 	if o.kind != listKind {
 		if l.first, _ = p.next(); height > 0 {
 			l.first = l.first.link().first
@@ -264,7 +230,7 @@ func (o *object) appendLink(links page, l link, p page, height int) page {
 			l.first.value = nil
 		}
 	}
-	if l.number == 0 {
+	if l.number = number; number == 0 {
 		o.lastPage++
 		l.number = o.lastPage
 	}

@@ -3,7 +3,6 @@
 package event
 
 import (
-	"encoding/binary"
 	"iter"
 
 	"github.com/homestead-db/homestead/internal/base/wire"
@@ -29,8 +28,6 @@ const (
 	Installed
 	// Progressed has the shard's new Progress.
 	Progressed
-	// Split has the lane's new split.Record.
-	Split
 )
 
 // An Event is something that a write has done, beside its effects.
@@ -40,6 +37,21 @@ type Event struct {
 	Feeds []FeedID
 	Hash  uint16
 	Body  []byte
+}
+
+// Code implements wire.Value.
+func (e *Event) Code(c *wire.Codec) {
+	wire.Int(c, &e.Kind)
+	feeds := len(e.Feeds) // wire.Refill would move the codec to the heap
+	if wire.Int(c, &feeds); c.Decoding() {
+		c.Require(feeds >= 0 && feeds <= MaxFeeds)
+		e.Feeds = append(e.Feeds[:0], make([]FeedID, min(max(feeds, 0), MaxFeeds))...)
+	}
+	for i := range e.Feeds {
+		wire.Int(c, &e.Feeds[i])
+	}
+	wire.Int(c, &e.Hash)
+	c.Bytes(&e.Body)
 }
 
 // ForFeeds reports whether the event is to be appended to streams.
@@ -58,44 +70,21 @@ func (s stamped) Code(c *wire.Codec) {
 	s.Value.Code(c)
 }
 
-// AppendTo adds the event to a run of them. Each of twelve replicas goes through every event, so this does without package wire.
+// AppendTo adds the event to a run of them.
 func (e *Event) AppendTo(events []byte) []byte {
-	events = append(events, byte(e.Kind), byte(len(e.Feeds)))
-	for _, id := range e.Feeds {
-		events = binary.AppendUvarint(events, uint64(id))
-	}
-	return append(binary.AppendUvarint(binary.AppendUvarint(events, uint64(e.Hash)), uint64(len(e.Body))), e.Body...)
-}
-
-// cut undoes AppendTo for the first of some events.
-func (e *Event) cut(events []byte) (rest []byte, ok bool) {
-	if len(events) < 2 || events[1] > MaxFeeds {
-		return nil, false
-	}
-	e.Kind, e.Feeds, rest, ok = Kind(events[0]), e.Feeds[:0], events[2:], true
-	number := func() uint64 {
-		n, size := binary.Uvarint(rest)
-		rest, ok = rest[max(size, 0):], ok && size > 0
-		return n
-	}
-	for range events[1] {
-		e.Feeds = append(e.Feeds, FeedID(number()))
-	}
-	e.Hash = uint16(number())
-	size := number()
-	if !ok || size > uint64(len(rest)) {
-		return nil, false
-	}
-	e.Body = rest[:size:size]
-	return rest[size:], true
+	c := Since.Encoder(events)
+	e.Code(&c)
+	return c.Buffer()
 }
 
 // All yields a run of encoded events. Each is valid until the next, but for its Body.
 func All(events []byte) iter.Seq[*Event] {
 	return func(yield func(*Event) bool) {
 		var e Event
-		for rest, ok := e.cut(events); ok && yield(&e); {
-			rest, ok = e.cut(rest)
+		for c := Since.Decoder(events); c.More(); {
+			if e.Code(&c); c.Err() != nil || !yield(&e) {
+				return
+			}
 		}
 	}
 }

@@ -197,12 +197,3 @@ func (b *Batch) Code(c *wire.Codec) {
 		c.Bytes(&e.Events)
 	})
 }
-
-// Encode is the function of that name, in one allocation.
-func (b *Batch) Encode() []byte {
-	size := 128
-	for i := range b.Entries {
-		size += 24 + len(b.Entries[i].Events)
-	}
-	return Since.Append(make([]byte, 0, size), stamped{b})
-}

@@ -4,7 +4,6 @@ package keyspace
 import (
 	"cmp"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
@@ -57,9 +56,9 @@ func (c *Counter) Count(stream call.Stream, shards []topology.Shard, queued time
 	return k.sum(shards)
 }
 
-// Shards returns all that there may be.
+// Shards returns all that there are.
 func (c *Counter) Shards() []topology.Shard {
-	shards := make([]topology.Shard, c.Cluster.MaxShards())
+	shards := make([]topology.Shard, c.Cluster.Shards)
 	for i := range shards {
 		shards[i] = topology.Shard(i)
 	}
@@ -117,15 +116,12 @@ func (c *Counter) askShards(k *survey, shards []topology.Shard, inPassing bool) 
 		patience = passingWait - 2*countingPause
 	}
 	k.shards = make(map[topology.Shard]Count, len(shards))
-	holders := c.Cluster.Map()
-	shards = slices.DeleteFunc(slices.Clone(shards), func(s topology.Shard) bool { _, some := holders.SlotsOf(s); return !some })
 	for {
 		calls, waited := make([]*call.Call, len(shards)), time.Since(k.began)
 		request := command.CountRequest{Waited: waited, InPassing: inPassing}.Command()
 		for i, shard := range shards {
-			slots, _ := holders.SlotsOf(shard) // one that has given the last away refuses, as its count would be short
 			q := &call.Call{Request: call.Request{Stream: k.stream}, Waited: k.queued + waited}
-			calls[i], q.Kind, q.Slot, q.Target, q.Program.Commands = q, call.Survey, slots.End-1, shard.Target(), [][][]byte{request}
+			calls[i], q.Kind, q.Slot, q.Program.Commands = q, call.Survey, c.Cluster.SlotsOf(shard).First, [][][]byte{request}
 		}
 		c.Do(calls)
 		var counting []topology.Shard

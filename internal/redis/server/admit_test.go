@@ -52,7 +52,7 @@ func TestReadsFromMemoryAreRefusedLast(t *testing.T) {
 	r.awaitIdle()
 	c := r.connections()[0]
 	c.mu.Lock()
-	c.backlog.add(arrival{bytes: []byte("*2\r\n$3\r\nGET\r\n$1\r\nk\r\n" + "EXISTS k\r\nINCR n\r\n"), at: c.now - stallTime})
+	c.backlog.add([]byte("*2\r\n$3\r\nGET\r\n$1\r\nk\r\n"+"EXISTS k\r\nINCR n\r\n"), c.now-stallTime)
 	c.backlog.excused, c.backlog.shedUntil = c.now-time.Hour, c.now+time.Hour
 	c.backlog.arrived = c.now - time.Hour
 	stale := c.backlog.stale(c.now - time.Minute)
@@ -67,7 +67,7 @@ func TestReadsFromMemoryAreRefusedLast(t *testing.T) {
 func TestAStallThatLeavesTimeToAnswerShedsNothing(t *testing.T) {
 	var b backlog
 	for now := time.Duration(0); now < defaultLimits.roomTimeout; now += 10 * time.Millisecond {
-		b.add(arrival{bytes: make([]byte, 100), at: now})
+		b.add(make([]byte, 100), now)
 		if b.judge(false, now); b.shedding(now) && now < timing.Failover {
 			t.Fatalf("it sheds load after %v", now)
 		}
@@ -87,7 +87,7 @@ func TestLiveTrafficIsNoBatchAfterAStall(t *testing.T) {
 			c.yieldsSeats()
 		}
 		c.now += 300 * time.Millisecond
-		c.backlog.add(arrival{bytes: make([]byte, 2*readBytes), at: c.now})
+		c.backlog.add(make([]byte, 2*readBytes), c.now)
 		if c.backlog.judge(false, c.now); c.yieldsSeats() == live {
 			t.Errorf("live is %v, and so is whether it yields", live)
 		}
@@ -111,7 +111,7 @@ func waitInSocket(t *testing.T, stall time.Duration, atEnd func(*backlog)) time.
 	r.options.Loop.Post(func() {
 		close(stalled)
 		<-sent
-		r.pauses.Start(poll.Now() + time.Hour) // so that a busy host makes no pause of it
+		r.pulse.beat.Store(int64(poll.Now() + time.Hour)) // so that a busy host makes no pause of it
 		time.Sleep(stall)
 		c.mu.Lock()
 		defer c.mu.Unlock()
@@ -144,34 +144,4 @@ func TestAStallCountsNoTimeThatWasExcused(t *testing.T) {
 	if most := poll.Now() - <-excused; waited > most {
 		t.Errorf("it has waited %v, of %v since it was excused", waited, most)
 	}
-}
-
-// Each other task has a pass to itself, which is too short to be a stall.
-func TestAWaitForItsConnectionsTurnCountsAgainstARequest(t *testing.T) {
-	const others, turn = 20, 5 * time.Millisecond
-	r := startRig(t, nil)
-	p := r.dial()
-	p.play("SET other 1 -> OK")
-	r.backend.hold()
-	r.pauses.Start(poll.Now() + time.Hour)
-	c, held, sent := r.connections()[0], make(chan struct{}), make(chan struct{})
-	r.options.Loop.Post(func() {
-		r.scheduler.NewTask(func() {
-			close(held)
-			<-sent
-			c.task.Wake()
-		}).Start()
-		for range others {
-			r.scheduler.NewTask(func() { time.Sleep(turn) }).Start()
-		}
-	})
-	<-held
-	p.send("INCR k")
-	close(sent)
-	calls := r.backend.take(t, 1)
-	if calls[0].Waited < others*turn {
-		t.Errorf("it has waited only %v", calls[0].Waited)
-	}
-	r.backend.answer(calls)
-	p.expect("1")
 }

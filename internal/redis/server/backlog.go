@@ -54,7 +54,7 @@ type backlog struct {
 	// arrived is when the oldest of the running requests did, and excused is the earliest that
 	// any counts as having done so.
 	arrived, excused time.Duration
-	// unseen is how long they may have lain in the socket by then.
+	// unseen is how long they had at least lain in the socket by then.
 	unseen time.Duration
 	// These last until the connection has caught up.
 	deep, stream bool
@@ -70,7 +70,6 @@ type backlog struct {
 
 	shedUntil     time.Duration
 	shedColdUntil time.Duration // for reads that need the disk
-	writeAt       time.Duration // when it last sent a write
 	liveUntil     time.Duration // see yieldsSeats
 	// The connection has been sent busyBytes since it was idle. It was last idle or deep at freshAt,
 	// and its newest input came at newestAt.
@@ -81,8 +80,8 @@ type backlog struct {
 }
 
 type arrival struct {
-	bytes      []byte
-	at, unseen time.Duration
+	bytes []byte
+	at    time.Duration
 }
 
 // receive fills buf with the next input, as far as it has arrived.
@@ -96,7 +95,9 @@ func (c *conn) receive(buf []byte) (n int, err error) {
 				c.resender.answered.Store(false)
 			}
 			b.arrived, b.deep, b.stream = c.now, n == len(buf) && n >= readBytes/2, b.stream && n == len(buf)
-			b.unseen = min(c.inputAge(), c.now-b.excused)
+			if b.unseen = 0; c.task.Loop().Stalled(c.now) {
+				b.unseen = min(c.socket.InputAge(), c.now-b.excused)
+			}
 			b.count(n, c.now)
 		}
 		if err == nil && !c.mayHoldUp() {
@@ -104,8 +105,7 @@ func (c *conn) receive(buf []byte) (n int, err error) {
 		}
 		return n, err
 	}
-	b.arrived = max(b.arrivals.Front().at, b.excused)
-	b.unseen = min(b.arrivals.Front().unseen, b.arrived-b.excused)
+	b.arrived, b.unseen = max(b.arrivals.Front().at, b.excused), 0
 	for n < len(buf) && b.bytes > n && b.arrivals.Front().at-b.arrived <= runTime {
 		first := b.arrivals.Front()
 		size := copy(buf[n:], first.bytes)
@@ -115,15 +115,6 @@ func (c *conn) receive(buf []byte) (n int, err error) {
 	}
 	b.bytes -= n
 	return n, nil
-}
-
-// inputAge returns how long what has just been read may have lain in the socket: while the connection waited
-// for its turn, its reactor stood still, or nobody accepted it. Only the last two are worth a system call.
-func (c *conn) inputAge() time.Duration {
-	if c.backlog.newestAt == 0 || c.task.Loop().Stalled(c.now) {
-		return max(c.delay, c.socket.InputAge())
-	}
-	return c.delay
 }
 
 // readAhead takes in what has arrived while the connection was waiting for its turn or for room.
@@ -137,7 +128,7 @@ func (c *conn) readAhead() {
 	buf := scratch.in[:cap(scratch.in)]
 	for enough := b.bytes + c.server.limits.turnBytes; c.mayReadAhead(); {
 		n, err := c.read(buf) // an end of the stream will be read again
-		if b.add(arrival{buf[:n], c.now, c.delay}); err != nil {
+		if b.add(buf[:n], c.now); err != nil {
 			if b.ended = !errors.Is(err, poll.ErrWouldBlock); n > 0 {
 				b.paused(c.ragged(buf[n-1]))
 			}
@@ -179,12 +170,11 @@ func (b *backlog) ran(bytes int) {
 	b.meanBytes += (float64(bytes) - b.meanBytes) / float64(b.counted)
 }
 
-func (b *backlog) add(a arrival) {
-	if len(a.bytes) > 0 {
-		a.bytes = bytes.Clone(a.bytes)
-		b.arrivals.Push(a)
-		b.bytes += len(a.bytes)
-		b.count(len(a.bytes), a.at)
+func (b *backlog) add(input []byte, now time.Duration) {
+	if len(input) > 0 {
+		b.arrivals.Push(arrival{bytes.Clone(input), now})
+		b.bytes += len(input)
+		b.count(len(input), now)
 	}
 }
 
@@ -229,10 +219,6 @@ func (c *conn) overtime() time.Duration {
 	}
 	return lag / (graceTime / readersOvertime)
 }
-
-// onlyReads reports that a connection has sent no write of late, and is no stream. On a crowded reactor it then goes ahead of
-// those that write, as those will wait or be refused anyway.
-func (b *backlog) onlyReads(now time.Duration) bool { return now-b.writeAt > sheddingTime && !b.stream }
 
 // judge decides what kind of client this is.
 func (b *backlog) judge(full bool, now time.Duration) {

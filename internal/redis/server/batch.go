@@ -3,7 +3,6 @@ package server
 import (
 	"bytes"
 	"slices"
-	"time"
 
 	"github.com/homestead-db/homestead/internal/base/partition"
 	"github.com/homestead-db/homestead/internal/core/call"
@@ -51,9 +50,6 @@ type openSession struct {
 	cursors call.Cursors
 }
 
-// A lone read that follows a reply within turnaroundTime shows a caller that awaits each, and would pay for every pause of the loop.
-const turnaroundTime = 600 * time.Microsecond
-
 var doSpec = command.Lookup([]byte("hs.do"))
 
 // runBatch runs the first few requests in buf, unless the first is unusual or incomplete. It returns their size.
@@ -65,8 +61,6 @@ func (c *conn) runBatch(buf []byte) (size int) {
 		return 0
 	} else if len(b.requests) >= call.MaxLookups {
 		c.passesMany = len(b.passed.batches) > 0
-	} else if len(b.requests) == 1 && b.requests[0].key.Key != nil && c.now-c.output.sentAt < turnaroundTime {
-		c.task.Loop().SuspendCoalescing(c.now + 2*turnaroundTime)
 	}
 	c.parser.Reset(c.parser.Limits) // which may have begun on the first
 	c.passOn()
@@ -90,7 +84,6 @@ func (c *conn) runBatch(buf []byte) (size int) {
 func (c *conn) parseBatch(buf []byte) {
 	b, limits := c.work.batch, c.parser.Limits
 	limits.Words, b.passed.layout = min(limits.Words, proxy.MaxWords), c.layoutForReads()
-	refusing := c.tooLate() // and a refusal that cost more than an answer would never let the connection catch up
 	for b.void.Clear(); len(b.requests) < call.MaxLookups || b.long && len(b.passed.batches) > 0 && len(b.requests) < proxy.MaxReads; {
 		first := len(b.words)
 		words, size := resp.AppendWords(b.words, buf, limits)
@@ -99,19 +92,18 @@ func (c *conn) parseBatch(buf []byte) {
 			return
 		}
 		b.requests = append(b.requests, request{args: words[first:len(words):len(words)], size: size})
-		if b.words, buf = words, buf[size:]; !refusing {
-			c.expect(&b.requests[len(b.requests)-1])
-		}
+		b.words, buf = words, buf[size:]
+		c.expect(&b.requests[len(b.requests)-1])
 	}
 }
 
 // expect finds a read's first key. A write's is looked up by its shard, as that runs it.
 func (c *conn) expect(r *request) {
 	args, spec := r.args, command.Lookup(r.args[0])
-	var o command.DoOptions
+	var o doOptions
 	inDo, alone := spec == doSpec, true
 	if inDo {
-		o, args, alone = command.FirstOfDo(args)
+		o, args, alone = firstOfDo(args)
 		spec = command.Lookup(args[0])
 	} else if spec != nil && spec.Flags&command.Connection != 0 {
 		c.work.batch.passed.layout = nil // as it may change the protocol, or begin a transaction
@@ -120,8 +112,8 @@ func (c *conn) expect(r *request) {
 		return
 	}
 	name := partition.Of(args[1])
-	r.key = call.Lookup{Key: args[1], Partition: name, Slot: partition.Slot(name), NoMove: c.noMove || o.Bounded}
-	if alone && spec.Plain(len(args)) && !c.queue.holds(r.key.Slot) && (!inDo || c.openSession(r, o.Token)) {
+	r.key = call.Lookup{Key: args[1], Partition: name, Slot: partition.Slot(name), NoMove: c.noMove || o.kind == call.BoundedRead}
+	if alone && spec.Plain(len(args)) && !c.queue.holds(r.key.Slot) && (!inDo || c.openSession(r, o.token)) {
 		r.spec, r.command, r.key.Plain = spec, args, true
 		c.askLeader(r)
 	}
@@ -134,7 +126,7 @@ func (c *conn) openSession(r *request, token []byte) bool {
 		c.server.tokens.Open(&s.Session, token, c.server.options.Cluster.ShardOf(r.key.Slot)) != nil || s.Strong {
 		return false
 	}
-	r.session, r.key.Cursors, s.cursors.Session, s.cursors.Target = s, &s.cursors, s.Cursor(), s.Target()
+	r.session, r.key.Cursors, s.cursors.Session = s, &s.cursors, s.Cursor()
 	return true
 }
 

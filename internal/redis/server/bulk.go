@@ -7,7 +7,6 @@ import (
 
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/redis/admission"
-	"github.com/homestead-db/homestead/internal/sys/pause"
 )
 
 // Nothing at a socket can tell what a call will cost: a few bytes may copy megabytes, or read the
@@ -85,7 +84,7 @@ func (c *conn) resend() (open bool) {
 
 // deserted reports whether the client has reset the connection or is cut off, and so may have gone on to later writes.
 // Each round asks for itself, as the input may all have been read long ago.
-func (c *conn) deserted() bool { return c.socket.Failed() || c.socket.Unheard() >= pause.Threshold }
+func (c *conn) deserted() bool { return c.socket.Failed() || c.socket.Unheard() >= pauseTime }
 
 func (c *conn) outputFull() bool { return c.output.waiting() >= c.server.limits.pipelineBytes }
 

@@ -10,7 +10,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/homestead-db/homestead/internal/core/call"
-	"github.com/homestead-db/homestead/internal/sys/pause"
 )
 
 // cut has the client's system drop all that it is sent.
@@ -46,7 +45,7 @@ func TestTheBatchOfAClientThatIsCutOffRunsNoFurther(t *testing.T) {
 	c.mu.Lock()
 	c.write([]byte("+a reply\r\n"))
 	c.mu.Unlock()
-	eventually(t, "the client is missed", func() bool { return c.socket.Unheard() >= pause.Threshold })
+	eventually(t, "the client is missed", func() bool { return c.socket.Unheard() >= pauseTime })
 	eventually(t, "the batch has ended", func() bool {
 		r.backend.release()
 		return r.Stats().Commands == 1+largeCount
@@ -67,7 +66,7 @@ func TestWhatWasReadOfAClientThatIsCutOffRunsNoFurther(t *testing.T) {
 	c.mu.Lock()
 	c.write([]byte("+a reply\r\n"))
 	c.mu.Unlock()
-	eventually(t, "the client is missed", func() bool { return c.socket.Unheard() >= pause.Threshold })
+	eventually(t, "the client is missed", func() bool { return c.socket.Unheard() >= pauseTime })
 	r.backend.answer(calls)
 	eventually(t, "the batch has ended", func() bool {
 		r.backend.release()
@@ -86,7 +85,7 @@ func TestARoundIsSentAgainOnlyForAClientThatIsStillThere(t *testing.T) {
 			p.cut()
 			c.socket.Send([]byte("+a reply\r\n"))
 			// Unheard is blind for a moment after each retransmission, and those grow rarer.
-			eventually(p.t, "the client is missed", func() bool { return c.socket.Unheard() >= 4*pause.Threshold })
+			eventually(p.t, "the client is missed", func() bool { return c.socket.Unheard() >= 4*pauseTime })
 		}, 1},
 		"reset": {func(p *peer, c *conn) {
 			must(p.t, p.Conn.(*net.TCPConn).SetLinger(0))

@@ -5,7 +5,6 @@ import (
 
 	"github.com/homestead-db/homestead/internal/redis/admission"
 	"github.com/homestead-db/homestead/internal/redis/library"
-	"github.com/homestead-db/homestead/internal/sys/pause"
 )
 
 // A client whose replies are late sends its whole pipeline again, with the writes that have run. So every request is
@@ -35,16 +34,12 @@ func (c *conn) expired() []byte {
 		return []byte(causeSkipped)
 	case c.backlog.overflowed:
 		return admission.CauseTooLarge
-	case c.tooLate():
+	case c.now-c.backlog.arrived >= c.server.limits.roomTimeout && !c.has(library.Waits):
 		return admission.CauseTooLate
 	case c.crowded && !c.hasRoom():
 		return admission.CauseUnread
 	}
 	return nil
-}
-
-func (c *conn) tooLate() bool {
-	return c.now-c.backlog.arrived >= c.server.limits.roomTimeout && !c.has(library.Waits)
 }
 
 // awaitEarlierCalls precedes a request that runs alone. It returns the cause, if that must not start.
@@ -57,7 +52,7 @@ func (c *conn) awaitEarlierCalls() []byte {
 
 // hindrance returns the cause, if no call of the connection's may start.
 func (c *conn) hindrance() []byte {
-	if c.now-c.lateness.askedAt >= pause.BeatInterval { // as one read may bring many slow requests
+	if c.now-c.lateness.askedAt >= beatInterval { // as one read may bring many slow requests
 		c.noticeCut()
 	}
 	switch {

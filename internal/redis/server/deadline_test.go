@@ -56,7 +56,7 @@ func (c *conn) age(by time.Duration) {
 	b.arrived, b.excused = b.arrived-by, b.excused-by
 	for range b.arrivals.Len() {
 		a := b.arrivals.Pop()
-		b.arrivals.Push(arrival{bytes: a.bytes, at: a.at - by})
+		b.arrivals.Push(arrival{a.bytes, a.at - by})
 	}
 }
 

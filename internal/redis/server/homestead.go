@@ -21,15 +21,11 @@ func (c *conn) hsDo(args [][]byte) error {
 		return err
 	}
 	k, w := c.prepare(call.Read, partition.Of(args[1])), c.work
-	options, rest, err := command.ParseDoOptions(args[2:])
+	options, rest, err := parseDoOptions(args[2:])
 	if err != nil {
 		return err
 	}
-	if k.Program.Mode, k.Program.Once = command.Atomic, options.Once; options.Strong {
-		k.Kind = call.StrongRead
-	} else if options.Bounded {
-		k.Kind = call.BoundedRead
-	}
+	k.Kind, k.Program.Mode, k.Program.Once = options.kind, command.Atomic, options.once
 	right := c.right
 	if right == access.Once {
 		if right = access.Read; k.Program.Once != nil {
@@ -45,19 +41,68 @@ func (c *conn) hsDo(args [][]byte) error {
 	if err := c.parseDoCommands(k, rest, right); err != nil {
 		return err
 	}
-	if options.NoWrite && k.Kind == call.Write {
+	if options.noWrite && k.Kind == call.Write {
 		return refusal("ERR NOWRITE forbids commands that write, and ONCE")
 	}
-	if err := c.server.tokens.Open(&w.session, options.Token, c.server.options.Cluster.ShardOf(k.Slot)); errors.Is(err, session.ErrUnfounded) {
+	if err := c.server.tokens.Open(&w.session, options.token, c.server.options.Cluster.ShardOf(k.Slot)); errors.Is(err, session.ErrUnfounded) {
 		return refusal(tryAgain + err.Error())
 	} else if err != nil {
 		return refusal("BADTOKEN " + err.Error())
 	}
-	if k.After, k.Session, k.Target = w.session.After, w.session.Cursor(), w.session.Target(); k.Kind == call.Read && w.session.Strong {
+	if k.After, k.Session = w.session.After, w.session.Cursor(); k.Kind == call.Read && w.session.Strong {
 		k.Promote()
 	}
 	c.dispatch(shape{token: true})
 	return nil
+}
+
+// firstOfDo returns the words of an HS.DO from its first command on, and reports whether that is all of a local read.
+func firstOfDo(args [][]byte) (o doOptions, first [][]byte, alone bool) {
+	o, rest, err := parseDoOptions(args[min(2, len(args)):])
+	if err != nil || len(rest) < 2 {
+		return o, args[:1], false
+	}
+	n, _ := strconv.Atoi(string(rest[0]))
+	return o, rest[1:], n == len(rest)-1 && o.once == nil && o.kind != call.StrongRead
+}
+
+type doOptions struct {
+	kind        call.Kind
+	token, once []byte
+	noWrite     bool
+}
+
+// parseDoOptions reads up to RUN, and returns the words after it.
+func parseDoOptions(words [][]byte) (o doOptions, rest [][]byte, err error) {
+	var hasToken, hasLevel bool
+	for ; len(words) >= 2; words = rest {
+		rest = words[2:]
+		switch option, value := words[0], words[1]; {
+		case is(option, "run"):
+			return o, words[1:], nil
+		case is(option, "nowrite") && !o.noWrite:
+			o.noWrite, rest = true, words[1:]
+		case is(option, "session") && !hasToken:
+			o.token, hasToken = value, true
+		case is(option, "once") && o.once == nil:
+			if len(value) == 0 || len(value) > maxOnceBytes {
+				return o, nil, refusalf("ERR a ONCE id must have 1 to %d bytes", maxOnceBytes)
+			}
+			o.once = value
+		case is(option, "read") && !hasLevel:
+			switch hasLevel = true; {
+			case is(value, "bounded"):
+				o.kind = call.BoundedRead
+			case is(value, "strong"):
+				o.kind = call.StrongRead
+			case !is(value, "session"):
+				return o, nil, refusal("ERR READ takes session, bounded or strong")
+			}
+		default:
+			return o, nil, refusalf("ERR syntax error at '%s': HS.DO takes SESSION, ONCE, READ and NOWRITE, once each, and then RUN", clip(option))
+		}
+	}
+	return o, nil, refusal("ERR syntax error: HS.DO needs RUN and a command")
 }
 
 // parseDoCommands splits the words after RUN into the call's commands.

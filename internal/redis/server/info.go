@@ -5,13 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
 
 	"github.com/homestead-db/homestead/internal/redis/activity"
 	"github.com/homestead-db/homestead/internal/redis/command"
-	"github.com/homestead-db/homestead/internal/redis/info"
 	"github.com/homestead-db/homestead/internal/redis/resp"
 	"github.com/homestead-db/homestead/internal/redis/slotmap"
 )
@@ -25,51 +26,81 @@ func (c *conn) info(wanted [][]byte) error {
 	if s.options.Closed != "" {
 		loading = 1
 	}
-	text, err := info.Text([]info.Section{
-		{Name: "Server", Fields: resp.Fields{
+	heap, resident := activity.Memory()
+	user, system := activity.ProcessorTime()
+	sections := []struct {
+		name   string
+		fields resp.Fields
+	}{
+		{"Server", resp.Fields{
 			"redis_version", compatibleVersion, "server_name", "homestead", "homestead_version", s.options.Version,
 			"redis_mode", "cluster", "region", s.options.Cluster.Regions[s.options.Self.Region], "node", s.options.Self.Name,
 			"process_id", os.Getpid(), "tcp_port", port, "uptime_in_seconds", int(time.Since(s.started).Seconds()),
 		}},
-		{Name: "Clients", Fields: resp.Fields{
+		{"Clients", resp.Fields{
 			"connected_clients", stats.Connections, "maxclients", s.seats(),
 			"blocked_clients", s.blocked.Len(), "client_buffered_bytes", stats.BufferedBytes,
 		}},
-		info.Memory(),
-		{Name: "Persistence", Fields: resp.Fields{"loading", loading}},
-		{Name: "Stats", Fields: resp.Fields{
+		{"Memory", resp.Fields{
+			"used_memory", heap, "used_memory_human", humanSize(heap), "used_memory_rss", resident, "used_memory_rss_human", humanSize(resident),
+			"maxmemory", 0, "maxmemory_policy", "noeviction",
+		}},
+		{"Persistence", resp.Fields{"loading", loading}},
+		{"Stats", resp.Fields{
 			"total_connections_received", stats.Accepted, "total_commands_processed", stats.Commands, "instantaneous_ops_per_sec", s.commandsPerSecond.Load(),
 			"rejected_connections", stats.Rejected, "evicted_clients", stats.Dropped,
 			"acl_access_denied_auth", stats.AuthFailures, "tryagain_replies", stats.Refused, "unknown_replies", stats.Unknown,
 		}},
-		{Name: "Replication", Fields: resp.Fields{"role", "master", "connected_slaves", 0}},
-		info.CPU(),
-		{Name: "Commandstats", Compute: c.commandStats, Optional: true},
-		{Name: "Cluster", Fields: resp.Fields{
+		{"Replication", resp.Fields{"role", "master", "connected_slaves", 0}},
+		{"CPU", resp.Fields{"used_cpu_sys", fmt.Sprintf("%.6f", system.Seconds()), "used_cpu_user", fmt.Sprintf("%.6f", user.Seconds())}},
+		{"Commandstats", nil},
+		{"Cluster", resp.Fields{
 			"cluster_enabled", 1, "cluster_fingerprint", fmt.Sprintf("%.8x", sha256.Sum256([]byte(s.options.Cluster.ID))),
 			"regions", strings.Join(s.regionNames(), ","),
 		}},
-		{Name: "Keyspace", Compute: c.keyspaceSection},
-	}, lowerAll(wanted))
-	if err != nil {
-		return err
+		{"Keyspace", nil},
 	}
-	return c.replyWith(text)
+	var out []byte
+	for _, section := range sections {
+		byDefault := section.name != "Commandstats"
+		selects := func(word []byte) bool {
+			return slices.Contains([]string{strings.ToLower(section.name), "all", "everything"}, lower(word)) || byDefault && is(word, "default")
+		}
+		if (len(wanted) > 0 || !byDefault) && !slices.ContainsFunc(wanted, selects) {
+			continue
+		}
+		switch section.name {
+		case "Commandstats":
+			section.fields = c.commandStats()
+		case "Keyspace":
+			var err error
+			if section.fields, err = c.keyspaceSection(slices.ContainsFunc(wanted, func(word []byte) bool { return is(word, "keyspace") })); err != nil {
+				return err
+			}
+		}
+		if len(out) > 0 {
+			out = append(out, "\r\n"...)
+		}
+		out = appendInfoLines(fmt.Appendf(out, "# %s\r\n", section.name), section.fields)
+	}
+	return c.replyWith(resp.Text(out))
 }
 
-func (c *conn) commandStats(bool) (fields resp.Fields, _ error) {
+func (c *conn) commandStats() (fields resp.Fields) {
 	c.server.activity.Take(&c.work.tally, c.id)
 	for name, n := range c.server.activity.Commands() {
 		fields = append(fields, "cmdstat_"+name, fmt.Sprintf("calls=%d,usec=%d,usec_per_call=%.2f", n.Calls, n.Micros, float64(n.Micros)/float64(n.Calls)))
 	}
-	return fields, nil
+	return fields
 }
 
-func lowerAll(words [][]byte) (lowered []string) {
-	for _, word := range words {
-		lowered = append(lowered, lower(word))
+func humanSize(bytes uint64) string { return fmt.Sprintf("%.2fM", float64(bytes)/(1<<20)) }
+
+func appendInfoLines(out []byte, lines resp.Fields) []byte {
+	for line := range slices.Chunk(lines, 2) {
+		out = fmt.Appendf(out, "%s:%v\r\n", line[0], line[1])
 	}
-	return lowered
+	return out
 }
 
 // config runs CONFIG GET, for the settings that stock tools ask about.
@@ -78,7 +109,8 @@ func (c *conn) config(args [][]byte) error {
 		return unsupportedSubcommand(args, "only GET")
 	}
 	limits := &c.server.limits
-	return c.replyWith(info.Matching([][2]string{
+	var found resp.Fields
+	for _, setting := range [][2]string{
 		{"appendfsync", "always"},
 		{"appendonly", "yes"},
 		{"cluster-enabled", "yes"},
@@ -91,7 +123,16 @@ func (c *conn) config(args [][]byte) error {
 		{"slowlog-log-slower-than", strconv.FormatInt(activity.SlowRead.Microseconds(), 10)},
 		{"slowlog-max-len", strconv.Itoa(activity.SlowEntries)},
 		{"timeout", "0"},
-	}, lowerAll(args[2:])))
+	} {
+		matches := func(pattern []byte) bool {
+			ok, _ := path.Match(lower(pattern), setting[0]) // a bad pattern matches nothing
+			return ok
+		}
+		if slices.ContainsFunc(args[2:], matches) {
+			found = append(found, setting[0], setting[1])
+		}
+	}
+	return c.replyWith(found)
 }
 
 // command runs COMMAND.

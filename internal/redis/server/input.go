@@ -147,7 +147,6 @@ func (c *conn) runInput(buf []byte) {
 	c.server.commands.Add(c.work.ran)
 	c.server.activity.Take(&c.work.tally, c.id)
 	c.work.ran = 0
-	c.task.Prefer(c.backlog.onlyReads(c.now))
 	c.parser.Release()
 	c.keepInput(buf)
 }

@@ -55,6 +55,7 @@ var anonymousLimits = resp.Limits{Bytes: 16 << 10, Words: 16}
 
 const (
 	maxNameBytes   = 256 // of a client or its library
+	maxOnceBytes   = 256
 	maxQuotedBytes = 128 // of a client's input, in an error
 	adminTimeout   = time.Minute
 

@@ -118,7 +118,7 @@ func TestOnlyLiveTrafficCountsAsAFlood(t *testing.T) {
 				b.bytes -= len(b.arrivals.Pop().bytes)
 			}
 			if now < client.sendsFor {
-				b.add(arrival{bytes: make([]byte, client.bytesPerStep), at: now})
+				b.add(make([]byte, client.bytesPerStep), now)
 			}
 			b.judge(b.bytes >= b.limit(), now)
 		}
@@ -142,7 +142,7 @@ func TestABatchOnASlowLinkIsNoFlood(t *testing.T) {
 		var b backlog
 		now, rest := time.Duration(0), sent
 		for ; now < 3*floodTime; now, rest = now+step, rest[c.bytesPerStep:] {
-			b.add(arrival{bytes: rest[:c.bytesPerStep], at: now})
+			b.add(rest[:c.bytesPerStep], now)
 			b.paused(new(conn).ragged(rest[c.bytesPerStep-1]))
 			b.judge(false, now)
 		}
@@ -374,7 +374,7 @@ func TestOnlyLiveTrafficThatLagsGetsLongerTurns(t *testing.T) {
 	overtime := func(lag time.Duration, wrote, stream bool) time.Duration {
 		c := &conn{backlog: backlog{stream: stream}}
 		c.wrote.Store(wrote)
-		c.backlog.add(arrival{bytes: []byte("PING\r\n"), at: lag})
+		c.backlog.add([]byte("PING\r\n"), lag)
 		return c.overtime()
 	}
 	if overtime(0, false, false) != 0 || overtime(time.Second, false, true) != 0 {

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/homestead-db/homestead/internal/core/call"
-	"github.com/homestead-db/homestead/internal/sys/pause"
 	"github.com/homestead-db/homestead/internal/sys/poll"
 )
 
@@ -27,8 +26,8 @@ func (r *rig) paused(meanwhile func()) {
 		c.mu.Lock()
 	}
 	meanwhile()
-	r.pauses.Start(poll.Now() - 2*pause.Threshold)
-	r.pauses.ResumedAt(poll.Now())
+	r.pulse.beat.Store(int64(poll.Now() - 2*pauseTime))
+	r.resumedAt(poll.Now())
 	for _, c := range conns {
 		c.mu.Unlock()
 	}
@@ -40,7 +39,7 @@ func (r *rig) awaitIdle() {
 		return !slices.ContainsFunc(r.connections(), func(c *conn) bool {
 			c.mu.Lock()
 			defer c.mu.Unlock()
-			return c.work != nil || c.lateness.behind || c.lateness.resumedAt != r.pauses.ResumedAt(poll.Now())
+			return c.work != nil || c.lateness.behind || c.lateness.resumedAt != r.resumedAt(poll.Now())
 		})
 	})
 }
@@ -117,7 +116,7 @@ func TestWhatWasReadAheadOfAPauseIsRefused(t *testing.T) {
 	}
 }
 
-// The other reactors notice that one stands still, and that may go on for most of another pause.Threshold.
+// The other reactors notice that one stands still, and that may go on for most of another pauseTime.
 func TestAFullSocketGetsItsTimeToRefillFromWhenItIsReadAgain(t *testing.T) {
 	r := startRig(t, nil)
 	r.dial().play("PING -> PONG")
@@ -127,9 +126,7 @@ func TestAFullSocketGetsItsTimeToRefillFromWhenItIsReadAgain(t *testing.T) {
 	defer c.mu.Unlock()
 	c.now = poll.Now()
 	noticed := c.now - refillTime
-	for r.pauses.ResumedAt(noticed) != noticed { // a heartbeat may come in between
-		r.pauses.Start(noticed - 2*pause.Threshold)
-	}
+	r.pulse.resumed.Store(int64(noticed))
 	c.arrive(readBytes)
 	if c.catchUp(noticed); !c.late() {
 		t.Error("what its client had yet to send would run")

@@ -213,7 +213,7 @@ func (c *conn) routeSlot(slot topology.Slot, name []byte, spec *command.Spec, ar
 	case spec.Flags&command.Blocks != 0 && c.has(library.SendsUnawaited): // or the write that it waits for would wait for it
 		return nil
 	}
-	return c.redirectIfAlone(slot, name, args, spec.Flags&command.Write == 0 && (spec.Name != "hs.do" || !command.DoMayWrite(args)))
+	return c.redirectIfAlone(slot, name, args, spec.Flags&command.Write == 0 && (spec.Name != "hs.do" || !mayWrite(args)))
 }
 
 // countWaits has the waits since those times were read count against the request in hand, and those behind it.
@@ -344,6 +344,14 @@ func (c *conn) redirectIfAlone(slot topology.Slot, name []byte, words [][]byte, 
 // leavesByRedirect reports whether any one redirect would take all of the client's requests from this node, in their order.
 func (c *conn) leavesByRedirect() bool {
 	return c.routing != nil && c.has(library.ResendsInPlace) && c.server.slotMaps().OmitSelf
+}
+
+// mayWrite reports whether any word of an HS.DO names a command that writes.
+func mayWrite(args [][]byte) bool {
+	return slices.ContainsFunc(args[2:], func(word []byte) bool {
+		spec := command.Lookup(word)
+		return spec != nil && spec.Flags&command.Write != 0
+	})
 }
 
 // mayFollow reports whether the input behind the running request may name a partition.

@@ -41,7 +41,6 @@ import (
 	"github.com/homestead-db/homestead/internal/redis/slotmap"
 	"github.com/homestead-db/homestead/internal/sys/fiber"
 	"github.com/homestead-db/homestead/internal/sys/openfiles"
-	"github.com/homestead-db/homestead/internal/sys/pause"
 	"github.com/homestead-db/homestead/internal/sys/poll"
 )
 
@@ -131,7 +130,7 @@ type Server struct {
 	// Refusals may be read by any goroutine.
 	Refusals admission.Refusals
 
-	pauses     pause.Detector
+	pulse      pulse
 	scheduler  *fiber.Scheduler
 	firstQueue *fiber.Queue
 	windows    []windows        // by shard
@@ -188,13 +187,12 @@ func newServer(o Options, l limits) (*Server, error) {
 	s.keyspace.Cluster, s.keyspace.Do = o.Cluster, s.submitAll
 	s.turns.redirects.Patience = l.fetchTime
 	s.scheduler, s.firstQueue = fiber.NewScheduler(o.Loop)
-	s.windows = newWindows(o.Cluster.MaxShards(), s.budget)
+	s.windows = newWindows(o.Cluster.Shards, s.budget)
 	if o.TLS != nil {
 		s.handshakes = handshake.NewTurns(o.TLS)
 	}
 	s.stopping, s.stop = context.WithCancel(context.Background())
-	s.pauses.Resumed = s.afterPause
-	s.pauses.Start(poll.Now())
+	s.pulse.beat.Store(int64(poll.Now()))
 	s.running.Go(s.patrol)
 	return s, nil
 }
@@ -212,10 +210,6 @@ func (s *Server) Serve(l net.Listener) error { return s.serve(l, false) }
 // ServeCluster is Serve for the cluster port.
 func (s *Server) ServeCluster(l net.Listener) error { return s.serve(l, true) }
 
-// keepAlive gives a client that is cut off ten minutes, as Valkey does. It may be amid a pipeline, and Go's default
-// would have the system close its connection after a quarter of that.
-var keepAlive = net.KeepAliveConfig{Enable: true, Idle: 5 * time.Minute, Interval: 100 * time.Second, Count: 3}
-
 func (s *Server) serve(l net.Listener, bySlot bool) error {
 	ctx, stop := context.WithCancel(s.stopping)
 	closed := make(chan struct{})
@@ -227,12 +221,11 @@ func (s *Server) serve(l net.Listener, bySlot bool) error {
 		stop()
 		<-closed // so that the caller can bind the port again
 	}()
-	for listener := (pause.Listener{TCP: l.(*net.TCPListener), Detector: &s.pauses}); ; {
-		accepted, resumedAt, err := listener.Accept()
+	for d := (door{TCPListener: l.(*net.TCPListener)}); ; {
+		accepted, err := d.accept(s)
 		switch {
 		case err == nil:
-			_ = accepted.SetKeepAliveConfig(keepAlive) // if that fails, so will its first read
-			s.admit(accepted, resumedAt, bySlot)
+			s.admit(accepted, d.cleared, bySlot)
 		case s.stopping.Err() != nil:
 			return nil
 		case errors.Is(err, os.ErrDeadlineExceeded):

@@ -8,7 +8,6 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/core/lane"
 	"github.com/homestead-db/homestead/internal/redis/resp"
@@ -23,8 +22,6 @@ type instantBackend struct {
 const instantReply = "*1\r\n$3\r\n500\r\n"
 
 func (instantBackend) LookUp(*call.Lookups) {}
-
-func (instantBackend) Layout() *topology.Layout { return nil }
 
 func (instantBackend) TryRead(c *call.Call) bool {
 	c.Reply, c.Seen = append(c.Reply, instantReply...), lane.Vector{1 << 20, 1 << 20, 1 << 20, 1 << 20}
@@ -42,7 +39,7 @@ func startInstantRig(b *testing.B) *rig {
 		}
 	}()
 	b.Cleanup(func() { close(backend.calls) })
-	return startRig(b, func(o *Options, _ *limits) { o.Backend = instantBackend{o.Backend, backend.calls} })
+	return startRig(b, func(o *Options, _ *limits) { o.Backend = backend })
 }
 
 // BenchmarkRequests times requests over loopback, the clients' work included.

@@ -75,14 +75,10 @@ func (s Source) ByShard(endpointsOf func(topology.Shard) (topology.Endpoint, map
 		}
 		m.give(topology.SlotRange{First: first, End: end}, p)
 	}
-	holders := s.Cluster.Map()
-	for _, shard := range holders.Shards() {
+	for shard := range topology.Shard(s.Cluster.Shards) {
 		endpoint, exceptions := endpointsOf(shard)
-		rest, _ := holders.SlotsOf(shard)
+		rest := s.Cluster.SlotsOf(shard)
 		for _, slot := range slices.Sorted(maps.Keys(exceptions)) {
-			if !rest.Has(slot) { // it has just gone to a new shard
-				continue
-			}
 			give(rest.First, slot, endpoint)
 			give(slot, slot+1, exceptions[slot])
 			rest.First = slot + 1

@@ -10,8 +10,6 @@ import (
 
 	"github.com/klauspost/compress/huff0"
 	"github.com/klauspost/compress/s2"
-
-	"github.com/homestead-db/homestead/internal/sys/prefetch"
 )
 
 // Each entry is compressed by itself, so that reading one needs no other. A few hundred bytes
@@ -37,24 +35,19 @@ const (
 type codec struct {
 	stored []byte
 	text   *s2.Dict
-	// These are made when they are first needed, as a start opens every file.
-	book  func() *codebook
-	table func() *codeTable
+	codes  *huff0.Decoder
 
 	prepared sync.Once
 	encoder  encoder // without buffers
 }
 
 func newCodec(stored []byte) (*codec, error) {
-	stored = slices.Grow(stored, 16) // or else S2 makes a copy, which could not be loaded ahead
 	codes, rest, err := huff0.ReadTable(stored, nil)
 	if err != nil {
 		return nil, err
 	}
 	if text := s2.NewDict(rest); text != nil {
-		decoder := codes.Decoder()
-		book := sync.OnceValue(func() *codebook { return newCodebook(decoder) })
-		return &codec{stored: stored, text: text, book: book, table: sync.OnceValue(func() *codeTable { return book().table() })}, nil
+		return &codec{stored: stored, text: text, codes: codes.Decoder()}, nil
 	}
 	return nil, errors.New("the dictionary has no text")
 }
@@ -117,32 +110,18 @@ func codesFor(data []byte) (table []byte, size int) {
 	return bytes.Clone(codes.OutTable), len(codes.OutData)
 }
 
-var errBrokenCodes = errors.New("the codes end in the middle of one")
+var codedBuffers = sync.Pool{New: func() any { return new([maxCodedBytes]byte) }}
 
-func (d *Decoder) decompress(c *codec, how method, body []byte) ([]byte, error) {
+func (c *codec) decode(into []byte, how method, body []byte) (_ []byte, err error) {
 	if how == matchedCoded {
-		var whole bool
-		if d.matched, whole = c.table().decode(d.matched, body); !whole {
-			return nil, errBrokenCodes
+		buffer := codedBuffers.Get().(*[maxCodedBytes]byte)
+		defer codedBuffers.Put(buffer)
+		if body, err = c.codes.Decompress1X(buffer[:0], body); err != nil {
+			return nil, err
 		}
-		body = d.matched
 	}
-	return c.text.Decode(d.body, body)
+	return c.text.Decode(into, body)
 }
-
-// Expect starts loading what decoding a file's entries takes. It is for the first of a request's entries,
-// by when other work has pushed that out of the processor's cache.
-func (d *Decoder) Expect(f *File) {
-	if c := f.codec; c != nil && c != d.expected {
-		d.expected = c
-		d.ahead.Bytes(c.stored)
-		prefetch.Value(&d.ahead, c.table())
-		d.ahead.Load()
-	}
-}
-
-// Pause says that other work comes before the next entry.
-func (d *Decoder) Pause() { d.expected = nil }
 
 // An encoder belongs to one writer, but shares its tables.
 type encoder struct {
@@ -154,9 +133,7 @@ type encoder struct {
 
 func (c *codec) newEncoder() *encoder {
 	c.prepared.Do(func() { // and not before, as most files are only read
-		if book := c.book(); book.hasEveryByte() {
-			c.encoder.codes = book
-		}
+		c.encoder.codes = newCodebook(c.codes)
 		if stored := c.text.Bytes(); !bytes.Equal(stored, noText) {
 			_, start := binary.Uvarint(stored)
 			c.encoder.text, c.encoder.short = c.text, newMatcher(stored[start:])

@@ -17,7 +17,7 @@ type codebook [256]code
 
 type code struct{ value, bits uint16 }
 
-// newCodebook finds each byte's code by asking a decoder.
+// newCodebook finds each byte's code by asking a decoder, and returns nil if some byte has none.
 // A stream ends with a one, so every number is that of some code.
 func newCodebook(d *huff0.Decoder) *codebook {
 	book, buf := new(codebook), make([]byte, 0, 2)
@@ -27,10 +27,11 @@ func newCodebook(d *huff0.Decoder) *codebook {
 			book[text[0]] = code{n - 1<<size, size}
 		}
 	}
+	if slices.Contains(book[:], code{}) {
+		return nil
+	}
 	return book
 }
-
-func (book *codebook) hasEveryByte() bool { return !slices.Contains(book[:], code{}) }
 
 // encode reuses a buffer. The last byte comes first, as the decoder reads backward.
 func (book *codebook) encode(buf, text []byte) []byte {
@@ -54,43 +55,4 @@ func (book *codebook) encode(buf, text []byte) []byte {
 	add(code{1, 1})
 	binary.LittleEndian.PutUint64(buf[end:], word)
 	return buf[:end+(filled+7)/8]
-}
-
-// A codeTable has the byte for every way in which a stream may go on. Each lookup depends on the last, so with
-// a table that has left the processor's cache, they wait for memory one by one. Unlike huff0's, this can be loaded ahead.
-type codeTable [1 << maxCodeBits]struct{ text, bits uint8 }
-
-func (book *codebook) table() *codeTable {
-	t := new(codeTable)
-	for text, c := range book {
-		for spare, i := maxCodeBits-c.bits, uint16(0); c.bits > 0 && i < 1<<spare; i++ {
-			e := &t[c.value<<spare|i]
-			e.text, e.bits = byte(text), byte(c.bits)
-		}
-	}
-	return t
-}
-
-// decode reuses a buffer, and reports whether the stream was whole.
-func (t *codeTable) decode(buf, coded []byte) (_ []byte, whole bool) {
-	if buf = buf[:0]; len(coded) == 0 || coded[len(coded)-1] == 0 {
-		return buf, false
-	}
-	left := 8*len(coded) - bits.LeadingZeros8(coded[len(coded)-1]) - 1
-	var word uint64 // has the next bits at its top
-	next := func() byte {
-		e := t[word>>(64-maxCodeBits)]
-		word, left = word<<(e.bits%64), left-int(e.bits)
-		return e.text
-	}
-	for left > 64 && len(buf) < maxCodedBytes {
-		word = binary.LittleEndian.Uint64(coded[(left+7)>>3-8:]) << (-left & 7)
-		buf = append(buf, next(), next(), next(), next(), next())
-	}
-	var last [8]byte
-	copy(last[:], coded)
-	for word = binary.LittleEndian.Uint64(last[:]) << max(64-left, 0); left > 0 && len(buf) < maxCodedBytes; {
-		buf = append(buf, next())
-	}
-	return buf, left == 0
 }

@@ -58,15 +58,11 @@ func TestACodebookWritesWhatHuff0Does(t *testing.T) {
 		}
 		codes.Reuse = huff0.ReusePolicyMust
 		book := newCodebook(codes.Decoder())
-		decoding := book.table()
 		for size := range 1000 {
 			text := append(draw(size), byte(size))
 			coded := book.encode(nil, text)
 			if got, err := codes.Decoder().Decompress1X(make([]byte, 0, maxCodedBytes), coded); err != nil || !bytes.Equal(got, text) {
 				t.Fatalf("%d bytes came back changed: %v", len(text), err)
-			}
-			if got, whole := decoding.decode(nil, coded); !whole || !bytes.Equal(got, text) {
-				t.Fatalf("%x is decoded as %x", text, got)
 			}
 			if want, _, err := huff0.Compress1X(text, codes); err == nil && !bytes.Equal(coded, want) {
 				t.Fatalf("%x became %x, and not %x", text, coded, want)
@@ -96,39 +92,9 @@ func FuzzACodecKeepsEveryBody(f *testing.F) {
 	f.Add(bytes.Join(sample, nil))
 	f.Fuzz(func(t *testing.T, body []byte) {
 		if how, stored := c.newEncoder().encode(body); how != plain {
-			if got, err := new(Decoder).decompress(c, how, stored); err != nil || !bytes.Equal(got, body) {
+			if got, err := c.decode(nil, how, stored); err != nil || !bytes.Equal(got, body) {
 				t.Fatalf("it came back as %q: %v", got, err)
 			}
 		}
 	})
-}
-
-func TestACodeTableReadsAnyStreamAsHuff0Does(t *testing.T) {
-	random := rand.New(rand.NewPCG(1, 2))
-	draw := func(size int, spread float64) (text []byte) {
-		for range size {
-			text = append(text, byte(int(random.ExpFloat64()*spread)))
-		}
-		return text
-	}
-	for _, spread := range []float64{0.3, 1, 5, 40} { // the first of which leave most bytes without a code
-		learnt := new(huff0.Scratch)
-		_, _, err := huff0.Compress1X(draw(50_000, spread), learnt)
-		check(err)
-		codes, _, err := huff0.ReadTable(learnt.OutTable, nil)
-		check(err)
-		decoding, sound := newCodebook(codes.Decoder()).table(), 0
-		for i := range 3000 {
-			stream := draw(i%40, 1000)
-			want, err := codes.Decoder().Decompress1X(make([]byte, 0, 1000), stream)
-			if got, whole := decoding.decode(nil, stream); whole != (err == nil) || whole && !bytes.Equal(got, want) {
-				t.Fatalf("%x is decoded as %x (%v), and not %x (%v)", stream, got, whole, want, err)
-			} else if whole {
-				sound++
-			}
-		}
-		if sound < 100 {
-			t.Errorf("only %d streams were whole", sound)
-		}
-	}
 }

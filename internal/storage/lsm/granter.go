@@ -15,29 +15,16 @@ const grantInterval = 200 * time.Millisecond
 // The looking cannot be left out: a manual compaction may then wait for ever.
 type granter struct {
 	*pebble.ConcurrencyLimitScheduler
-	held func() bool // says that none may begin
 	stop chan struct{}
 }
 
-func newGranter(held func() bool) granter {
-	return granter{pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest(), held, make(chan struct{})}
+func newGranter() granter {
+	return granter{pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest(), make(chan struct{})}
 }
 
 func (g granter) Register(goroutines int, db pebble.DBForCompaction) {
-	g.ConcurrencyLimitScheduler.Register(goroutines, holdable{db, g.held})
+	g.ConcurrencyLimitScheduler.Register(goroutines, db)
 	go g.look()
-}
-
-type holdable struct {
-	pebble.DBForCompaction
-	held func() bool
-}
-
-func (h holdable) GetAllowedWithoutPermission() int {
-	if h.held() {
-		return 0
-	}
-	return h.DBForCompaction.GetAllowedWithoutPermission()
 }
 
 func (g granter) Unregister() {

@@ -57,7 +57,6 @@ func (p *Pebble) Write(erase *Erasure, fill func(Batch) error) error {
 	if err == nil {
 		err = fill(b)
 	}
-	p.holdMerges()
 	if err = errors.Join(err, b.finish()); err == nil && erase == nil {
 		err = p.db.Ingest(context.Background(), b.paths)
 	} else if err == nil {

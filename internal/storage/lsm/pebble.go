@@ -31,8 +31,6 @@ const (
 	// MergeDepth or so of a shard's checkpoints pile up before they are merged, which spares
 	// rewrites. Each replica draws its own number, or all would merge in the same minute.
 	MergeDepth = 32
-	// A node that is short of processor time lets up to putOffLayers more pile up. That outlasts a burst of ten minutes.
-	putOffLayers = 32
 	// With lateLayers more, background work no longer rests, so that merges always keep up.
 	lateLayers = 24
 
@@ -190,7 +188,7 @@ func (e *PebbleEngine) openWith(dir string, known knownTables, readOnly bool) (_
 	options.FS, fs.options, options.ReadOnly, options.DisableTableStats = fs, options, readOnly, readOnly
 	options.L0CompactionThreshold = 2 * int(p.depth) // Pebble counts each layer twice
 	options.CompactionConcurrencyRange = p.compactionRange
-	options.Experimental.CompactionScheduler = newGranter(func() bool { return p.held.Load() && !p.awaited.Load() })
+	options.Experimental.CompactionScheduler = newGranter()
 	options.EnsureDefaults()
 	if p.db, err = pebble.Open(dir, options); err != nil {
 		return nil, MarkDamage(err)
@@ -239,10 +237,8 @@ type Pebble struct {
 	reading sstable.ReaderOptions
 	depth   int32
 	opened  atomic.Bool
-	held    atomic.Bool // no merge may begin, unless it is awaited
 	awaited atomic.Bool // by a caller of Compact
 	layers  atomic.Int32
-	putOff  atomic.Int32 // layers beyond the depth, which came while the next merge was not allowed to begin
 	probes  atomic.Int64 // of those layers, since they were last merged
 }
 
@@ -256,18 +252,6 @@ func (p *Pebble) compactionRange() (lower, upper int) {
 		return -1, -1 // Pebble divides by the upper bound
 	}
 	return 1, 1
-}
-
-// holdMerges decides, before a layer is added, whether the merge that it may make due has to wait.
-// That wait does not make the merge urgent, or all shards would hurry as soon as a burst had passed.
-func (p *Pebble) holdMerges() {
-	beyond := p.layers.Load() + 1 - p.depth
-	held := p.engine.Pace.Pressed.Load() && p.engine.Pace.Roomy.Load() && beyond >= 0 && beyond < putOffLayers
-	if p.held.Store(held); held {
-		p.putOff.Store(beyond + 1)
-	} else if beyond < 0 {
-		p.putOff.Store(0)
-	}
 }
 
 // Get stops at a hot key's newest version, of which it may have one in every layer.
@@ -317,7 +301,7 @@ func (p *Pebble) Size(within Span) (size int64, err error) {
 
 // Urgency implements Base.
 func (p *Pebble) Urgency() float64 {
-	late := float64(p.layers.Load()-p.depth-p.putOff.Load()) / lateLayers
+	late := float64(p.layers.Load()-p.depth) / lateLayers
 	if p.awaited.Load() {
 		return max(late, 0.5)
 	}

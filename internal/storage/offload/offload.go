@@ -10,7 +10,6 @@ package offload
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"sync"
@@ -47,11 +46,8 @@ type Tier struct {
 
 	mu sync.Mutex
 	// uses counts each object's readers and uploads. It keeps the zeros, until those objects have been deleted.
-	uses map[string]int
-	// failing is about the last request, and the others about the last that failed.
-	failing  bool
-	failure  error
-	failedAt time.Time
+	uses    map[string]int
+	failing bool
 	// Sweeps have got as far as swept, in the purges that there have been. A start counts as one.
 	purges, swept uint64
 	sweepDue      bool
@@ -93,42 +89,10 @@ func (t *Tier) request(timeout time.Duration, ask func(context.Context) error) e
 		t.logger.Warn("the bucket for history fails, so new history stays on the disk", "error", err)
 	}
 	if t.failing = err != nil; t.failing {
-		t.failure, t.failedAt = err, t.now()
 		t.failures.Add(1)
 		return fmt.Errorf("%w: %v", history.ErrUnavailable, err) //nolint:errorlint // its cause must not pass for one of the disk's
 	}
 	return nil
-}
-
-// Trouble returns the last failure, until the bucket has been answering for a while. One answer is
-// not enough, as a bucket may refuse only some kinds of request. The tier may be nil.
-func (t *Tier) Trouble() error {
-	const quietTime = 10 * time.Second
-	if t == nil {
-		return nil
-	}
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if t.failing || t.now().Sub(t.failedAt) < quietTime {
-		return t.failure
-	}
-	return nil
-}
-
-// Insist repeats some work for as long as it fails with history.ErrUnavailable, or until the store stops.
-// The tier may be nil, as nothing is unavailable then.
-func (t *Tier) Insist(work func() error) error {
-	for {
-		err := work()
-		if !errors.Is(err, history.ErrUnavailable) {
-			return err
-		}
-		select {
-		case <-t.running.Done():
-			return errors.New("the node is stopping, and needed the bucket for history to finish its work")
-		case <-time.After(time.Second):
-		}
-	}
 }
 
 // Counts are of requests to the bucket.

@@ -167,7 +167,7 @@ func TestNoIDIsMissedWhileItsIndexedFileIsWrittenAgain(t *testing.T) {
 		k.must(edit(u))
 		_, err := u.Sync()
 		defer k.set.Release()
-		k.set = u.Commit(func() {})
+		k.set = u.Commit()
 		return err
 	}
 	for began := time.Now(); time.Since(began) < time.Second && !missed.Load(); {

@@ -130,7 +130,7 @@ func (u *Update) Sync() ([]File, error) {
 
 // Commit returns the next set, held once, and deletes the files that it lacks. The caller has made
 // a durable record of those that Sync returned.
-func (u *Update) Commit(breathe func()) *Set {
+func (u *Update) Commit() *Set {
 	s, all := &u.next, u.from.With(u.grown)
 	defer all.Release()
 	s.Set = all.Only(extents(s.files))
@@ -159,7 +159,6 @@ func (u *Update) Commit(breathe func()) *Set {
 				s.table.add(a.hash, a.entry)
 			}
 		}
-		breathe()
 	}
 	return new(*s)
 }

@@ -34,14 +34,10 @@ type Pacer struct {
 	Instant bool
 	// Hurried ends all pacing, and Thrifty says that room matters more than time.
 	Hurried, Thrifty atomic.Bool
-	// Pressed says that the node has little processor time to spare, so checkpoints get only the same share
-	// of that as of the disk. If its disk is Roomy too, merges are put off.
-	Pressed, Roomy atomic.Bool
-	Upkeep         *Upkeep
+	Upkeep           *Upkeep
 
 	urgency    func() float64
 	disk       allowance
-	spells     allowance // of the processors, while the node is Pressed
 	processors chan struct{}
 }
 
@@ -118,54 +114,43 @@ func (a *allowance) step(parts float64, work func()) {
 
 // A Spell is a long piece of work's hold on a processor. Half of them can be held at once.
 type Spell struct {
-	pacer *Pacer
-	holds bool
+	pacer *Pacer // nil if it holds none
 	began time.Time
 }
 
 // Begin waits for a processor, which End gives back.
 func (p *Pacer) Begin() *Spell {
-	s := &Spell{pacer: p}
+	s := new(Spell)
 	if !p.Instant {
-		s.take()
+		s.take(p)
 	}
 	return s
 }
 
 // take gives up on holders that are waiting for the disk, perhaps for the very room that this work would free.
-func (s *Spell) take() {
+func (s *Spell) take(p *Pacer) {
 	select {
-	case s.pacer.processors <- struct{}{}:
-		s.holds = true
+	case p.processors <- struct{}{}:
+		s.pacer, s.began = p, time.Now()
 	case <-time.After(maxRest):
 	}
-	s.began = time.Now()
 }
 
 // Breathe is called between small pieces of the work, and sleeps after each spellTime. The runtime would
 // let it run for 20 ms at a time, and a yield alone does not make that look at the sockets.
 func (s *Spell) Breathe() {
-	p, held := s.pacer, s.holds
-	if p.Instant || p.Hurried.Load() || time.Since(s.began) <= spellTime {
-		return
+	if p := s.pacer; p != nil && time.Since(s.began) > spellTime && !p.Hurried.Load() {
+		s.End() // so that one shard's huge checkpoint holds up no other's
+		time.Sleep(spellTime / 4)
+		s.take(p)
 	}
-	s.End() // so that one shard's huge checkpoint holds up no other's
-	rest := spellTime / 4
-	if p.Pressed.Load() {
-		p.spells.charge(spellTime, (p.parts(calmParts, p.urgency)-1)/float64(2*cap(p.processors)))
-		rest = max(rest, p.spells.book())
-	}
-	if time.Sleep(rest); held {
-		s.take()
-	}
-	s.began = time.Now()
 }
 
 // End ends the spell.
 func (s *Spell) End() {
-	if s.holds {
+	if s.pacer != nil {
 		<-s.pacer.processors
-		s.holds = false
+		s.pacer = nil
 	}
 }
 

@@ -137,32 +137,3 @@ func TestMergesThatComeDueTogetherTakeASmallPartOfACore(t *testing.T) {
 		}
 	})
 }
-
-func TestCheckpointsShareOneAllowanceOfAPressedNodesProcessors(t *testing.T) {
-	for _, c := range []struct {
-		pressed       bool
-		urgency, want float64
-	}{{false, 0, 2}, {true, 0, 0.14}, {true, 0.4, 0.63}, {true, 1, 2}} {
-		synctest.Test(t, func(t *testing.T) {
-			const checkpoints, pieces, piece = 12, 2000, spellTime / 10
-			p, began := New(func() float64 { return c.urgency }, calm), time.Now()
-			p.processors = make(chan struct{}, 2)
-			p.Pressed.Store(c.pressed)
-			var working sync.WaitGroup
-			for range checkpoints {
-				working.Go(func() {
-					spell := p.Begin()
-					defer spell.End()
-					for range pieces {
-						time.Sleep(piece)
-						spell.Breathe()
-					}
-				})
-			}
-			working.Wait()
-			if got := checkpoints * pieces * piece.Seconds() / time.Since(began).Seconds(); got < 0.9*c.want || got > 1.1*c.want {
-				t.Errorf("%+v took %.2f processors", c, got)
-			}
-		})
-	}
-}

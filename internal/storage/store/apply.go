@@ -104,14 +104,12 @@ func (a *applier) flush() {
 		w := &a.upcoming[i]
 		a.account.blocks.Expect(a.store.budget.heap, &a.ahead.Batch, w.appliedBytes(), patchAheadBytes)
 	}
-	for _, e := range a.ahead.load() { // Unlock would wait for the store to a cold entry of the memtable
-		place := int(e.slot.entryCount)
-		if e.ref != 0 && e.ref.Tag() != cleanTag {
-			place = placeIn(e.ref.Tag())
+	for i := range a.upcoming {
+		if w := &a.upcoming[i]; w.last && w.slot.tail != nil {
+			prefetch.Value(&a.ahead.Batch, w.slot.tail)
 		}
-		prefetch.Element(&a.ahead.Batch, e.slot.firstEntry, place)
 	}
-	a.ahead.Batch.Load()
+	a.ahead.Load()
 	for i := range a.upcoming {
 		w := &a.upcoming[i]
 		if a.held == nil {
@@ -149,9 +147,6 @@ func (a *applier) write(w *upcomingWrite) {
 		s.gaps.split(r)
 	}
 	a.tombstone = a.tombstone || space == Members && isTombstone(w.record)
-	if space == History && a.local {
-		at = at.Marked()
-	}
 	s.write(at, space, r)
 }
 
@@ -160,6 +155,7 @@ func (a *applier) end() {
 	if s.active.members >= eagerMembers && a.warm.Load() {
 		s.active.sort(Members)
 	}
-	a.held, s.account, s.firstEntry, s.entryCount = nil, nil, &s.active.entries[0], uint32(len(s.active.entries))
+	room := s.active.entries[:cap(s.active.entries)]
+	a.held, s.account, s.tail = nil, nil, &room[min(len(s.active.entries), len(room)-1)]
 	s.Unlock()
 }

@@ -22,7 +22,6 @@ type expectedRecord struct {
 	bytes int
 	// fallback says that it is needed only if the one before it is missing.
 	fallback bool
-	ref      table.Ref // as Load saw it, without the lock
 }
 
 // Expect notes a key that a transaction on p is about to read or write.
@@ -36,7 +35,7 @@ func (p *Pending) Expect(l *Lookahead, number topology.Slot, space Space, key []
 	prefetch.Value(&l.Batch, p.bucket(pendingHash(number, name)))
 	switch space {
 	case Records:
-		l.expected = append(l.expected, expectedRecord{s, b.name(lists, groupOf(key)).Hash, 2 * prefetch.LineBytes, true, 0})
+		l.expected = append(l.expected, expectedRecord{s, b.name(lists, groupOf(key)).Hash, 2 * prefetch.LineBytes, true})
 	case Outcomes:
 		p.key = appendEntryKey(p.key[:0], number, key)
 		p.shard.outcomes.Load().Expect(&l.Batch, p.key)
@@ -50,9 +49,7 @@ func (l *Lookahead) add(s *slot, hash uint64, bytes int) {
 }
 
 // Load starts loading all that has been noted, and forgets it.
-func (l *Lookahead) Load() { l.load() }
-
-func (l *Lookahead) load() (loaded []expectedRecord) {
+func (l *Lookahead) Load() {
 	var reader table.Reader
 	l.Batch.Load()
 	for _, e := range l.expected {
@@ -60,13 +57,13 @@ func (l *Lookahead) load() (loaded []expectedRecord) {
 		reader.ExpectPlace(&l.Batch, e.hash)
 	}
 	l.Batch.Load()
-	for i := range l.expected {
-		if e := &l.expected[i]; !e.fallback || l.expected[i-1].ref == 0 {
+	found := false
+	for _, e := range l.expected {
+		if !e.fallback || !found {
 			e.slot.Read(&reader)
-			e.ref = reader.ExpectRecord(&l.Batch, e.hash, e.bytes)
+			found = reader.ExpectRecord(&l.Batch, e.hash, e.bytes)
 		}
 	}
 	l.Batch.Load()
-	loaded, l.expected = l.expected, l.expected[:0]
-	return loaded
+	l.expected = l.expected[:0]
 }

@@ -31,12 +31,11 @@ const spaceShift = 56
 const cleanTag = 0
 
 func (s *slot) tagFor(place int) uint32 { return uint32(place+1)<<1 | s.memtables&1 }
-func placeIn(tag uint32) int            { return int(tag>>1) - 1 }
 
 // placeInActive returns -1 for a record of the table that the active memtable does not have.
 func (s *slot) placeInActive(ref table.Ref) int {
 	if tag := ref.Tag(); tag&1 == s.memtables&1 {
-		return placeIn(tag)
+		return int(tag>>1) - 1
 	}
 	return -1
 }

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"maps"
 	"math"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -313,65 +312,4 @@ func TestASalvageWaitsForABucketThatIsDown(t *testing.T) {
 	x.bucket.Down.Store(false)
 	reclaim()
 	x.expectAll()
-}
-
-// givenUp returns what the copy of a shard that has been set aside has, without the bucket.
-func (x *tiered) givenUp() content {
-	sh := openTestShard(folderOf(x.disk, x.store.GivenUp()[0]+"/"+volumeName(testSlots.First)).disk())
-	defer func() { check(sh.store.Close()) }()
-	return must(dump(sh))
-}
-
-// amidOutage sets the shard aside while its bucket is down, and calls then once that has been refused.
-func (x *tiered) amidOutage(then func()) error {
-	x.bucket.Down.Store(true)
-	written, quarantine := make(chan error, 1), x.Quarantine([]byte("meta"))
-	go func() { written <- quarantine.Write() }()
-	for x.store.tier.Counts().Failures == 0 {
-		time.Sleep(time.Millisecond)
-	}
-	then()
-	return <-written
-}
-
-// The copy left out all that was in the bucket, for good.
-func TestDataIsNotGivenUpWhileItsBucketIsDown(t *testing.T) {
-	t.Parallel()
-	x := newTiered(t, vfs.NewCrashableMem(), offload.Nothing)
-	if err := x.amidOutage(x.store.Hurry); err == nil || len(x.store.GivenUp()) > 0 {
-		t.Fatalf("a store that stopped meanwhile has set aside %v, with %v", x.store.GivenUp(), err)
-	}
-	x.restart()
-	check(x.amidOutage(func() { x.bucket.Down.Store(false) }))
-	if got := x.givenUp(); !maps.Equal(got, x.want) {
-		t.Errorf("%d of %d keys were set aside", len(got), len(x.want))
-	}
-}
-
-// Any damage cost the copy every value that was in the bucket.
-func TestAMissingObjectCostsGivenUpDataOnlyItsOwnValues(t *testing.T) {
-	x := newTiered(t, vfs.NewMem(), offload.Nothing)
-	x.bucket.Edit(func(all map[string][]byte) { delete(all, slices.Sorted(maps.Keys(all))[0]) })
-	check(x.Quarantine([]byte("meta")).Write())
-	sweepBucket(x.store)
-	missing, _ := errors.AsType[*history.Flaw](x.Damage())
-	got, lost := x.givenUp(), int(x.files.Load().Find(missing.At.File()).Entries)
-	maps.DeleteFunc(got, func(key, value string) bool { return x.want[key] != value })
-	if len(got) != len(x.want)-lost {
-		t.Errorf("%d of %d keys were set aside, and the object had %d", len(got), len(x.want), lost)
-	}
-}
-
-// A bucket that takes no upload may still be listed, which must not hide the failure.
-func TestABucketsTroubleOutlastsOneAnswer(t *testing.T) {
-	x := newTiered(t, vfs.NewMem(), offload.AsItIs)
-	x.bucket.Down.Store(true)
-	_ = takeRole(x.Bank, offload.Nothing)
-	x.bucket.Down.Store(false)
-	if sweepBucket(x.store); x.store.tier.Trouble() == nil {
-		t.Error("a listing has ended the trouble")
-	}
-	if x.now = x.now.Add(time.Minute); x.store.tier.Trouble() != nil {
-		t.Error("the trouble never ends")
-	}
 }

@@ -86,11 +86,7 @@ func (sh *Bank) getOutcome(key []byte, found func(value []byte)) error {
 	return sh.note(err)
 }
 
-func (f *frozenBank) commitOutcomes() {
-	spell := f.shard.store.pace.Begin()
-	defer spell.End()
-	f.shard.outcomes.Swap(f.outcomes.Commit(spell.Breathe)).Release()
-}
+func (f *frozenBank) commitOutcomes() { f.shard.outcomes.Swap(f.outcomes.Commit()).Release() }
 
 func (f *frozenBank) closeOutcomes() {
 	if f.outcomes != nil {

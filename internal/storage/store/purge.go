@@ -116,7 +116,7 @@ func (sh *Bank) changeOutcomes(edit func(*once.Update) error) error {
 		return err
 	})
 	if err == nil {
-		sh.outcomes.Swap(u.Commit(func() {})).Release()
+		sh.outcomes.Swap(u.Commit()).Release()
 	}
 	return err
 }

@@ -49,11 +49,10 @@ type volume struct {
 	freezing atomic.Bool   // a checkpoint is outstanding
 	takingIn atomic.Bool   // and is writing part of a copy by files
 	unsaved  atomic.Bool   // something was applied since the last Freeze
+	behind   atomic.Uint64 // see SetBehind
 	schedule upkeep.Schedule
 	holding  offload.Holding
 	debt     *upkeep.Debt
-	// These are of the outstanding checkpoint: see SetDue.
-	dueShare, doneShare atomic.Uint64
 	// stagedDebt is never paid, as tombstones stay for good, and so every later copy has some too.
 	stagedDebt *upkeep.Debt
 

@@ -23,7 +23,10 @@ const (
 )
 
 // An arena begins with the description of its pages.
-type arena [pagesPerArena]page
+type arena struct {
+	sizes [pagesPerArena]sizeClass
+	pages [pagesPerArena]page
+}
 
 // A page is cut into blocks of one size.
 type page struct {
@@ -37,12 +40,8 @@ type pageID uint32
 
 var arenas [1 << (refBits + unitBits - arenaBits)]*arena
 
-// sizes says what each page is cut into. Nearly every use of a record asks that, so they lie together. At the
-// starts of the arenas, which are aligned alike, they would compete for a few places in the processor's caches.
-var sizes *[1 << (refBits + unitBits - pageBits)]sizeClass
-
-func (id pageID) page() *page      { return &arenas[id/pagesPerArena][id%pagesPerArena] }
-func (id pageID) size() *sizeClass { return &sizes[id] }
+func (id pageID) page() *page      { return &arenas[id/pagesPerArena].pages[id%pagesPerArena] }
+func (id pageID) size() *sizeClass { return &arenas[id/pagesPerArena].sizes[id%pagesPerArena] }
 func (id pageID) start() Ref       { return Ref(id) << (pageBits - unitBits) }
 
 var pool struct {
@@ -66,19 +65,12 @@ func takePage() (id pageID) {
 	return id
 }
 
-func mustMap(bytes int) unsafe.Pointer {
-	memory, err := hugepage.Map(bytes)
+func addArena() {
+	memory, err := hugepage.Map(1<<arenaBits + maxBlockBytes) // so that a Reader may run past the last block
 	if err != nil {
 		panic(fmt.Errorf("table: out of memory: %w", err))
 	}
-	return unsafe.Pointer(&memory[0])
-}
-
-func addArena() {
-	if pool.arenas == 0 {
-		sizes = (*[len(sizes)]sizeClass)(mustMap(len(sizes)))
-	}
-	arenas[pool.arenas] = (*arena)(mustMap(1<<arenaBits + maxBlockBytes)) // so that a Reader may run past the last block
+	arenas[pool.arenas] = (*arena)(unsafe.Pointer(&memory[0]))
 	for id := pageID(pagesPerArena - 1); id >= firstPage; id-- {
 		pool.absent = append(pool.absent, pageID(pool.arenas*pagesPerArena)+id)
 	}

@@ -125,12 +125,6 @@ type Place struct {
 	entry uint64
 }
 
-// Marked returns the place, for a Put that counts as a read too.
-func (p Place) Marked() Place {
-	p.entry |= wasRead
-	return p
-}
-
 // seek also returns the record, and the offset of its value.
 func (x index) seek(h *Heap, name Name) (at Place, record []byte, value int) {
 	at.entry = name.Hash >> hashShift << hashShift
@@ -182,7 +176,7 @@ func (t *Table) Put(cache *BlockCache, at Place, record []byte, class Class) Ref
 	}
 	ref := t.heap.Store(cache, record)
 	const kept = 1<<64 - 1<<hashShift | wasRead
-	if e := at.entry&kept | uint64(class)<<classShift | uint64(ref); e != t.index().load(at.i) {
+	if e := at.entry&kept | uint64(class)<<classShift | uint64(ref); e != at.entry {
 		t.index().store(at.i, e)
 	}
 	return ref
@@ -298,14 +292,14 @@ func (r *Reader) ExpectPlace(batch *prefetch.Batch, hash uint64) {
 	}
 }
 
-// ExpectRecord adds the second, which is up to so many bytes of the record. It returns what seems to be that, or zero.
-func (r *Reader) ExpectRecord(batch *prefetch.Batch, hash uint64, bytes int) Ref {
+// ExpectRecord adds the second, which is up to so many bytes of the record. It reports whether there seems to be one.
+func (r *Reader) ExpectRecord(batch *prefetch.Batch, hash uint64, bytes int) bool {
 	x := r.index
 	for i, left := x.home(hash), len(x); left > 0 && x.load(i) != 0; i, left = x.after(i), left-1 {
 		if e := x.load(i); e != 0 && (e^hash)>>hashShift == 0 {
 			RefIn(e).Expect(batch, bytes)
-			return RefIn(e)
+			return true
 		}
 	}
-	return 0
+	return false
 }

@@ -79,13 +79,9 @@ func expectEveryWake(s *Scheduler) {
 		})
 		task.Start()
 		wakers.Go(func() {
-			for i := range 2000 {
-				if posted.Add(1); i%3 != 0 {
-					task.Wake()
-				}
-				if i%3 != 1 {
-					task.Hurry()
-				}
+			for range 2000 {
+				posted.Add(1)
+				task.Wake()
 				<-seen
 			}
 		})
@@ -186,44 +182,5 @@ func TestALateLoopDoesNotVouchForAnEarlyOne(t *testing.T) {
 	close(release)
 	if first := <-times; first > lastSeen {
 		t.Errorf("the first loop is said to have made its pass %v later than it did", first-lastSeen)
-	}
-}
-
-// turnsBehindACrowd returns how many of some slow tasks have their turns between the waking of another and its own.
-func turnsBehindACrowd(t *testing.T, preferred bool, wake func(*Task)) int {
-	const crowd = 20
-	s, turns, seen := start(t), 0, make(chan int)
-	var task *Task
-	task = s.NewTask(func() {
-		task.Prefer(preferred)
-		seen <- turns
-	})
-	task.Start()
-	<-seen
-	s.queues[0].loop.Post(func() {
-		for range crowd {
-			s.NewTask(func() {
-				time.Sleep(passTime + longestExtension) // so each has a pass to itself
-				if turns++; turns == crowd/2 {
-					wake(task)
-				}
-			}).Start()
-		}
-	})
-	return <-seen - crowd/2
-}
-
-func TestOnlyAPreferredOrHurriedTaskPassesACrowd(t *testing.T) {
-	if n := turnsBehindACrowd(t, false, (*Task).Wake); n != 10 {
-		t.Errorf("an ordinary task waited for %d", n)
-	}
-	if n := turnsBehindACrowd(t, true, (*Task).Wake); n != 0 {
-		t.Errorf("a preferred one waited for %d", n)
-	}
-	if n := turnsBehindACrowd(t, false, func(task *Task) {
-		task.Wake()
-		task.Hurry()
-	}); n != 0 {
-		t.Errorf("one that was hurried as it stood in line waited for %d", n)
 	}
 }

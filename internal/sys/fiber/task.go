@@ -12,19 +12,17 @@ import (
 // time. It must not block, but it can suspend itself, and then goes on from there instead.
 // Such a call is followed by another, for the wake-ups that were about something else.
 //
-// Any goroutine may call Wake and Hurry. The other methods, apart from Start, are for the function.
+// Any goroutine may call Wake. The other methods, apart from Start, are for the function.
 type Task struct {
 	scheduler *Scheduler
 	group     *group
 	run       func()
 	state     atomic.Uint32
-	// Whoever clears queued gives it its turn.
-	queued, hurried, preferred atomic.Bool
 
-	coroutine           *coroutine // while the function has not returned
-	onLoop              bool
-	heavy               bool // the next turn is to be a worker's
-	queuedAt, resumedAt time.Duration
+	coroutine *coroutine // while the function has not returned
+	onLoop    bool
+	heavy     bool // the next turn is to be a worker's
+	turnEnds  time.Duration
 }
 
 // The states of a task.
@@ -52,26 +50,11 @@ func (t *Task) Wake() {
 	}
 }
 
-// Hurry is Wake for a turn ahead of others.
-func (t *Task) Hurry() {
-	again := t.hurried.Swap(true)
-	if t.queued.Load() && !again {
-		t.group.queue.Load().push(t)
-	}
-	t.Wake()
-}
-
-// Prefer says whether the task's turns are to come ahead of others', while those have long to wait.
-func (t *Task) Prefer(preferred bool) { t.preferred.Store(preferred) }
-
-// Delay returns how long the task has waited for this turn.
-func (t *Task) Delay() time.Duration { return max(t.resumedAt-t.queuedAt, 0) }
-
 // Suspend ends the turn, and returns in the next.
 func (t *Task) Suspend() { t.coroutine.yield(false) }
 
 // Overdue reports whether others should have a turn, given a reading of poll.Now.
-func (t *Task) Overdue(now time.Duration) bool { return now >= t.resumedAt+turnTime }
+func (t *Task) Overdue(now time.Duration) bool { return now >= t.turnEnds }
 
 // Yield lets the tasks that are waiting go first.
 func (t *Task) Yield() {
@@ -89,14 +72,13 @@ func (t *Task) LeaveLoop() {
 }
 
 // resume takes a turn. If the function returns in it, so does its coroutine.
-func (t *Task) resume(onLoop bool, now time.Duration) (done *coroutine) {
-	t.hurried.Store(false)
+func (t *Task) resume(onLoop bool, ends time.Duration) (done *coroutine) {
 	t.state.Store(busy)
 	if t.coroutine == nil {
 		t.coroutine = newCoroutine()
 	}
 	midway := t.coroutine.run != nil
-	t.coroutine.run, t.onLoop, t.resumedAt = t.run, onLoop, now
+	t.coroutine.run, t.onLoop, t.turnEnds = t.run, onLoop, ends
 	if returned, _ := t.coroutine.next(); returned {
 		done, t.coroutine = t.coroutine, nil
 		if done.run = nil; midway {
@@ -111,7 +93,7 @@ func (t *Task) settle() {
 	switch heavy := t.heavy; {
 	case t.state.CompareAndSwap(busy, asleep):
 	case heavy:
-		t.heavy, t.queuedAt = false, poll.Now()
+		t.heavy = false
 		t.scheduler.addHeavy(t)
 	default:
 		t.group.queue.Load().add(t)

@@ -298,14 +298,3 @@ func TestAnotherGoroutineMayReadAndWrite(t *testing.T) {
 		}
 	}
 }
-
-func TestALoopDoesNotPauseWhileCoalescingIsSuspended(t *testing.T) {
-	l, unpaused := start(t), make(chan bool)
-	l.SuspendCoalescing(never)
-	l.Coalesce(true)
-	report := l.NewTimer(func() { unpaused <- l.served })
-	w := &Watch{loop: l, handler: func() { report.Set(Now() + 20*pauseTime) }}
-	if l.Post(w.Again); !await(t, unpaused) {
-		t.Error("it paused")
-	}
-}

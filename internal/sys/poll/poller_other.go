@@ -48,8 +48,6 @@ func (p *poller) run(work func() (stop bool)) {
 	}
 }
 
-func (p *poller) watchFrom(*Loop, func()) (*Watch, error) { return nil, errors.ErrUnsupported }
-
 func (p *poller) pause(d time.Duration) { time.Sleep(d) }
 func (p *poller) yield()                { runtime.Gosched() }
 

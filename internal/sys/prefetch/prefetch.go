@@ -37,11 +37,6 @@ func Slice[T any](b *Batch, s []T) {
 	}
 }
 
-// Element adds an element of an array, given the first. It need not exist.
-func Element[T any](b *Batch, first *T, i int) {
-	b.lines = append(b.lines, uintptr(unsafe.Pointer(first))+uintptr(i)*unsafe.Sizeof(*first))
-}
-
 // Start adds the beginning of s, however long that is.
 func Start[T any](b *Batch, s []T) {
 	if len(s) > 0 {

@@ -25,11 +25,7 @@ type Options struct {
 
 // Run writes the shards that the output lacks, and finishes that.
 func Run(ctx context.Context, o Options, output *Output) error {
-	m := o.Moment
-	shards, err := output.lacking(m.ShardsRead())
-	if err != nil {
-		return err
-	}
+	m, shards := o.Moment, o.Moment.ShardsRead()[output.done.Shards:]
 	total, err := m.Bytes(ctx, shards)
 	if err != nil {
 		return err

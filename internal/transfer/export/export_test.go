@@ -9,7 +9,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/redis/rdb"
 )
 
@@ -62,21 +61,5 @@ func TestAFileResumesAtItsLastWholeShard(t *testing.T) {
 	}
 	if _, err := ToFile(path, "job", false); err == nil {
 		t.Error("a whole file is overwritten")
-	}
-}
-
-func TestAFileStartsAgainOnlyIfTheShardsHaveBeenSplit(t *testing.T) {
-	path := filepath.Join(t.TempDir(), "out")
-	for _, run := range []struct{ shards, lacking int }{{3, 3}, {3, 2}, {4, 4}} {
-		o, err := ToFile(path, "job", false)
-		if err != nil {
-			t.Fatal(err)
-		}
-		shards, err := o.lacking(make([]topology.Shard, run.shards))
-		kept, _ := os.ReadFile(path + partialSuffix)
-		_, unwritten := io.WriteString(o, "x")
-		if err = errors.Join(err, unwritten, o.endShard(7, 1), o.Close()); err != nil || len(shards) != run.lacking || len(kept) != run.shards-run.lacking {
-			t.Fatalf("of %d shards it lacks %d, and keeps %q (%v)", run.shards, len(shards), kept, err)
-		}
 	}
 }

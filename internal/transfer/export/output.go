@@ -9,7 +9,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/stream"
 	"github.com/homestead-db/homestead/internal/sys/atomicfile"
 )
@@ -31,8 +30,6 @@ type state struct {
 	Shards int         `json:"shards"`
 	Keys   int64       `json:"keys"`
 	Bytes  int64       `json:"bytes"`
-	// Of is how many shards there are to do.
-	Of int `json:"of"`
 }
 
 // ToStream returns an output that cannot resume.
@@ -70,16 +67,6 @@ func ToFile(path, job string, replace bool) (*Output, error) {
 // Resumes returns the moment of the export that it goes on with, if any.
 func (o *Output) Resumes() (at stream.Date, resumes bool) { return o.done.Date, o.done.Shards > 0 }
 
-// lacking returns the shards that have yet to be written. If the backup's have been split since it began, that is all.
-func (o *Output) lacking(shards []topology.Shard) (_ []topology.Shard, err error) {
-	if o.done.Shards > 0 && o.done.Of != len(shards) {
-		o.done = state{Job: o.done.Job}
-		err = errors.Join(o.save(), o.file.Truncate(0))
-	}
-	o.done.Of = len(shards)
-	return shards[o.done.Shards:], err
-}
-
 func (o *Output) save() error {
 	text, err := json.Marshal(o.done)
 	if err != nil {
@@ -96,7 +83,7 @@ func (o *Output) endShard(at stream.Date, keys int64) error {
 	if err = errors.Join(err, o.file.Sync()); err != nil {
 		return err
 	}
-	o.done = state{o.done.Job, at, o.done.Shards + 1, keys, size, o.done.Of}
+	o.done = state{o.done.Job, at, o.done.Shards + 1, keys, size}
 	return o.save()
 }
 

@@ -11,7 +11,7 @@ import (
 )
 
 // A batch has as many keys as came to about batchBytes last time, within bounds.
-const firstBatch, longestBatch, batchBytes = 16, 4000, 1 << 20
+const firstBatch, longestBatch, batchBytes = 16, 1000, 1 << 20
 
 // A crew reads keys in batches, and hands them to some work. A key always goes to the same worker,
 // so an older reading of it is never written after a newer one.

@@ -6,11 +6,10 @@ from lib.load import *
 workload, *rates = sys.argv[1:] or ("node-kill", 100000, 70000, 50000, 30000)
 shape = {"nodes": 6, "shards": 12, "workload": workload, "cores": len(CORES), "folder": None, "users": 8000 if workload == "history" else 40000}
 highest = highest_passing(rates, **shape)
-# Waits count in the second in which they begin, so a fault at the start of one would spoil the one before.
-faults = [{"at_s": 1.25 + 20 * i, "do": do, "target": f"{REGIONS[i]}/{i}", "for_s": 5} for i, do in enumerate(["kill_node", "pause_node", "wipe_node"])]
+faults = [{"at_s": 1 + 20 * i, "do": do, "target": f"{REGIONS[i]}/{i}", "for_s": 5} for i, do in enumerate(["kill_node", "pause_node", "wipe_node"])]
 with loaded(**shape, phases=[{"seconds": 61}], faults=faults) as (_, bench):
     report = bench(highest * 6 // 10, warmup=5)
-excused = {int(fault["at_s"]) + s for fault in faults for s in (0, 1)}
+excused = {fault["at_s"] + s for fault in faults for s in (0, 1)}
 slow = [s for s, (write, read) in enumerate(zip(report.p99s("writes"), report.p99s("reads"))) if (write > 80 or read > 10) and s not in excused]
 share = report.refused() / (report["reads"]["count"] + report["writes"]["count"])
 figure = f"seconds {slow} were outside the limits, and {share:.3%} was refused"

@@ -6,10 +6,18 @@ import json
 import random
 import threading
 
-from lib.busy import insist, tool, troubles
 from lib.real import *
 
-members, over, histories, counts = ["west", "east", "eu"], threading.Event(), [], collections.Counter()
+ENV = {**os.environ, "HOMESTEAD_PASSWORD": PASSWORD}
+members, over, troubles, histories, counts = ["west", "east", "eu"], threading.Event(), [], [], collections.Counter()
+
+
+def tool(c, *words):
+    auth = ["--ca-file", f"{c.dir}/homestead-config/ca.pem", "--user", "operator"]
+    done = subprocess.run([c.binary, *words, *auth], capture_output=True, text=True, env=ENV)
+    if done.returncode:
+        troubles.append(done.stdout + done.stderr)
+    return done.stdout + done.stderr
 
 
 def manifest(c):
@@ -32,6 +40,15 @@ def kill(c):
         counts["kills"] += 1
         time.sleep(1)
         c.start(name)
+
+
+def insist(c, name, *words):
+    for _ in range(100):
+        with contextlib.suppress(OSError, EOFError):
+            if not isinstance(reply := c.conn(name)(*words), Error):
+                return reply
+        time.sleep(0.2)
+    troubles.append(f"{name} never took {words}")
 
 
 def pay(c):
@@ -76,7 +93,6 @@ with tempfile.TemporaryDirectory() as bucket, real(tls=True, top=f'[backup]\nto 
     c.gateways["east"] = ["door"]
     c.init()
     c.start("door")
-    insist(c, "door", "PING")
     insist(c, "west-1", "HS.FEED", "CREATE", "paid", "MATCH", "paid*", "STREAMS", 1)
     token = insist(c, "west-1", "HS.DO", "{west/old}", "SESSION", "", "RUN", 3, "SET", "{west/old}", "kept")[0]
     threads = [threading.Thread(target=work, args=(c,)) for work in (record, kill, pay)]
