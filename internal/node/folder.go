@@ -178,9 +178,9 @@ func (n *node) takeFolder(found folder.Folder) (err error) {
 }
 
 // saveFormat has the previous release refuse the folder at its start. Failing that, it stops at the first record that it cannot read.
-func (n *node) saveFormat(wire.Version) {
+func (n *node) saveFormat(format wire.Version) {
 	n.anchor.Check()
-	if err := n.folder.SaveFormat(); err != nil {
+	if err := n.folder.SaveFormat(format); err != nil {
 		n.logger.Warn("cannot note the cluster's format in the folder", "error", err)
 	}
 }

@@ -97,7 +97,7 @@ func TestThePreviousReleaseIsUpgradedAndPutBackWithoutAStop(t *testing.T) {
 			t.Error("status still asks for the order:\n", output)
 		}
 		w.eventually("the folder to name its format", func() error {
-			if identity, err := os.ReadFile(filepath.Join(first.Dir, "identity")); !strings.Contains(string(identity), "format 6") {
+			if identity, err := os.ReadFile(filepath.Join(first.Dir, "identity")); !strings.Contains(string(identity), fmt.Sprint("format ", wire.Newest)) {
 				return errors.Join(err, errors.New(string(identity)))
 			}
 			return nil

@@ -142,7 +142,7 @@ func TestCopiesFromBeforeAnUpgradeCountOnlyUntilItIsFinished(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(2) {
 		w := newWorld(newRandom(seed), referenceLayout(), flaggedTrace())
-		w.outdated = true
+		w.outdated = 5
 		for _, p := range w.nodes() {
 			p.unplaced, p.folder.imprint = true, uint64(p.node.ID)
 		}
@@ -183,7 +183,7 @@ func TestClonesFromBeforeAnUpgradeDoNotCountOnceItIsFinished(t *testing.T) {
 	t.Parallel()
 	for seed, rebooted := range []bool{true, false, true, false} {
 		w := newWorld(newRandom(uint64(seed)), referenceLayout(), flaggedTrace())
-		w.outdated, w.watch.stopped = true, true
+		w.outdated, w.watch.stopped = 5, true
 		w.runRelease(true, w.nodes()...)
 		if err := w.attempt(func() {
 			m, partition, moved := w.unattendedMounts(), w.homed(usWest, "user"), slices.Concat(w.nodesIn(usWest), w.nodesIn(usEast))
@@ -234,7 +234,7 @@ func TestAnUpgradeThatIsFinishedAtOnceNeedsNoOtherOrder(t *testing.T) {
 	l.regions, l.nodesPerRegion, l.shards = 2, 6, 2
 	for shard := range topology.Shard(l.shards) {
 		w := newWorld(newRandom(0), l, flaggedTrace())
-		w.outdated = true
+		w.outdated = 5
 		w.runRelease(true, w.nodes()...)
 		if err := w.attempt(func() {
 			w.await(recoveryTime, w.unsettled)

@@ -293,7 +293,7 @@ func TestAnUpgradedClusterWaitsForAnEmptiedRegionToo(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(4) {
 		w := newWorld(newRandom(seed), referenceLayout(), flaggedTrace())
-		w.foundOutdated(5 * second)
+		w.foundOutdated(5, 5*second)
 		if err := w.attempt(func() {
 			w.run(15 * second)
 			w.expectSeen("the format has risen")

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/storage/bucket/buckettest"
 )
 
@@ -70,7 +71,7 @@ func run(seed uint64, resizing bool, trace Trace) Result {
 		w.toil = newToil(seed)
 	}
 	if seed%upgradeEvery == 0 {
-		w.foundOutdated(w.between(0, upgradeSpan))
+		w.foundOutdated(wire.Oldest+wire.Version(seed/upgradeEvery)%(wire.Newest-wire.Oldest), w.between(0, upgradeSpan))
 	}
 	w.tracef(nil, "seed %d: %+v", seed, w.layout)
 	err := w.attempt(func() {

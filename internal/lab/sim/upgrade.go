@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
@@ -15,32 +16,29 @@ const (
 	upgradeInterval = 500 * millisecond
 )
 
-// foundOutdated has the cluster begin in the previous release's format. An operator finishes
+// foundOutdated has the cluster begin in an earlier release's format. An operator finishes
 // the upgrade after a while, whatever faults are under way by then.
-func (w *world) foundOutdated(after time.Duration) {
-	w.outdated = true
+func (w *world) foundOutdated(format wire.Version, after time.Duration) {
+	w.outdated = format
 	w.after(after, w.finishUpgrade)
 }
 
 func (w *world) peerReads(topology.NodeID, transport.Class) wire.Version {
-	if w.outdated {
-		return wire.Oldest
-	}
-	return wire.Newest
+	return cmp.Or(w.outdated, wire.Newest)
 }
 
 // finishUpgrade repeats the order until the format has risen.
 func (w *world) finishUpgrade() {
 	for _, p := range w.processes {
 		if p.life != nil && p.life.host.Format() == wire.Newest {
-			if w.outdated {
+			if w.outdated != 0 {
 				w.failf("%s writes a format that was not ordered", p.node.Name)
 			}
 			w.cover("the format has risen")
 			return
 		}
 	}
-	w.outdated = false
+	w.outdated = 0
 	if via := pick(w.random, w.nodes()...); !via.silent() {
 		w.tracef(via, "operator: finish-upgrade")
 		l := via.life

@@ -29,14 +29,11 @@ const (
 	Holders   = "holders" // which instance has each name in the region
 )
 
-// A folder's identity ends with a line for its format. Earlier releases refuse one that has it, and quote it.
-// A start writes formatLine, so the previous release can be put back until the cluster's format has risen.
-const (
-	format6Line = "format 6, for releases after v0.6.0: run one of those, and do not empty this folder\n"
-	formatLine  = "format 5, for releases after v0.5.0: run one of those, and do not empty this folder\n"
-	format4Line = "format 4, for releases after v0.4.0: run one of those, and do not empty this folder\n"
-	format3Line = "format 3, for releases after v0.3.0: run one of those, and do not empty this folder\n"
-)
+// formatLine ends a folder's identity. Earlier releases refuse one that has it, and quote it. A start writes
+// that of wire.Oldest, so an earlier release can be put back until the cluster's format has risen.
+func formatLine(format wire.Version) string {
+	return fmt.Sprintf("format %d, for releases after v0.%[1]d.0: run one of those, and do not empty this folder\n", format)
+}
 
 // A Folder is what a start found in a node's.
 type Folder struct {
@@ -65,13 +62,14 @@ func Check(dir string, c *topology.Cluster, self topology.Node) (f Folder, err e
 	}
 	saved, _ := ReadFounding(dir) // the labels have it too, and so have the peers
 	f = Folder{Dir: dir, identity: identity, Founding: saved.ID}
+	for format := wire.Oldest; format <= wire.Newest; format++ {
+		if string(data) == identity+formatLine(format) {
+			f.Claimed, f.Format = true, format
+		}
+	}
 	switch found := string(data); {
-	case found == identity+formatLine:
-		f.Claimed, f.Format = true, 5
-	case found == identity+format6Line:
-		f.Claimed, f.Format = true, 6
-	case found == "" || found == identity+format4Line:
-	case found == first || found == identity || found == identity+format3Line:
+	case f.Claimed || found == "" || found == identity+formatLine(4):
+	case found == first || found == identity || found == identity+formatLine(3):
 		f.Founding = founding.Inherited // only the old identity shows that it has one
 	case strings.HasPrefix(found, identity):
 		return f, fmt.Errorf("%s has %q, which this release cannot read: run the release that wrote it", dir, found[len(identity):])
@@ -92,7 +90,7 @@ func (f *Folder) Claim() error {
 	if err := f.label(f.Founding); err != nil || f.Claimed {
 		return err
 	}
-	return atomicfile.WriteDurably(filepath.Join(f.Dir, Identity), []byte(f.identity+formatLine), 0o600)
+	return atomicfile.WriteDurably(filepath.Join(f.Dir, Identity), []byte(f.identity+formatLine(wire.Oldest)), 0o600)
 }
 
 func withoutFormat(identity string) string {
@@ -127,9 +125,9 @@ func IdentityDamage(dir string) error {
 // LogAwaited reports that an earlier release's store was found without a log, which may yet be mounted.
 func (f *Folder) LogAwaited() bool { return f.alone == Store }
 
-// SaveFormat has the previous release refuse the folder at its start.
-func (f *Folder) SaveFormat() error {
-	return atomicfile.WriteDurably(filepath.Join(f.Dir, Identity), []byte(f.identity+format6Line), 0o600)
+// SaveFormat has the releases that cannot read a format refuse the folder at their start.
+func (f *Folder) SaveFormat(format wire.Version) error {
+	return atomicfile.WriteDurably(filepath.Join(f.Dir, Identity), []byte(f.identity+formatLine(format)), 0o600)
 }
 
 // MakeParts creates whatever is missing of a folder, its store and its log.

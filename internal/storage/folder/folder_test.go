@@ -52,7 +52,7 @@ func TestALaterReleasesFolderIsRefusedButNotBlamed(t *testing.T) {
 		t.Fatal(err)
 	}
 	identity, err := os.ReadFile(path)
-	if err = errors.Join(err, os.WriteFile(path, bytes.Replace(identity, []byte(formatLine), []byte("format 9\n"), 1), 0o600)); err != nil {
+	if err = errors.Join(err, os.WriteFile(path, bytes.Replace(identity, []byte(formatLine(5)), []byte("format 9\n"), 1), 0o600)); err != nil {
 		t.Fatal(err)
 	}
 	if err := claimFolder(dir, c, c.Nodes[0]); err == nil || !strings.HasSuffix(err.Error(), "run the release that wrote it") {

@@ -54,7 +54,7 @@ func usedFolder(t *testing.T, node int, of founding.ID) testFolder {
 func (f testFolder) asOfFormat4() testFolder {
 	found := f.claim()
 	f.must(os.Remove(f.path(Store, found.id.label())), os.Remove(f.path(Log, found.id.label())))
-	f.must(os.WriteFile(f.path(Identity), []byte(found.identity+format4Line), 0o600))
+	f.must(os.WriteFile(f.path(Identity), []byte(found.identity+formatLine(4)), 0o600))
 	return f
 }
 

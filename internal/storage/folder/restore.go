@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/core/founding"
 	"github.com/homestead-db/homestead/internal/storage/anchor"
 	"github.com/homestead-db/homestead/internal/sys/atomicfile"
@@ -77,7 +78,7 @@ func (f *Folder) Restore(ctx context.Context, dir string, id founding.ID) error 
 	if err := restored.Claim(); err != nil {
 		return err
 	}
-	return restored.SaveFormat() // which replaces unfinishedRestore
+	return restored.SaveFormat(wire.Newest) // which replaces unfinishedRestore
 }
 
 // copyDurably follows links, and leaves out labels, and what a file system keeps for itself.
