@@ -1,7 +1,9 @@
 package command
 
 import (
+	"cmp"
 	"errors"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -60,6 +62,8 @@ func eval(r *Runner, args [][]byte) error {
 		r.stepsLeft += Ample.steps
 	}
 	spec := r.command
+	// A send that the script never reaches can only be seen beforehand.
+	r.hasSend = r.hasSend || s.NamesSend || slices.ContainsFunc(others, func(word []byte) bool { return is(word, SendName) })
 	host := &scriptHost{r: r, keys: patterns, writes: spec.Flags&Write != 0 && !s.NoWrites, start: r.savepoint(), stepsLeft: r.stepsLeft, putBytes: r.putBytes}
 	call := script.Call{Host: host, Keys: keys, Args: others, Seed: r.draw(), Brief: brief}
 	if r.env.Late != nil {
@@ -68,11 +72,11 @@ func eval(r *Runner, args [][]byte) error {
 	stopped := s.Run(call, func(reply *script.Reply) {
 		// As in Valkey, a script's error undoes nothing, so it is just a reply. HS.DO undoes all.
 		text, failed := reply.Failure()
-		if failed && !r.atomic && r.failure == nil {
-			r.failure = replyError(text)
+		if failed {
+			host.failure = replyError(text)
 		}
-		if failed && r.atomic {
-			err = replyError(text)
+		if r.failure = cmp.Or(r.failure, host.failure); failed && r.atomic {
+			err = host.failure
 		} else if r.makeRoom(reply.Size()) {
 			r.addShaped(reply.Append)
 		}
@@ -90,6 +94,8 @@ type scriptHost struct {
 	keys   KeyPatterns
 	writes bool
 	reply  []byte
+	// failure is the first error of a command, though the script may have caught it.
+	failure error
 	// These are as the script found them.
 	start               savepoint
 	stepsLeft, putBytes int
@@ -103,6 +109,7 @@ const scriptPatience = time.Millisecond
 func (h *scriptHost) Restart() bool {
 	r := h.r
 	r.fail(h.start, script.ErrMemory)
+	h.failure = nil
 	r.out, r.stepsLeft, r.putBytes, r.scriptBytes = r.out[:h.start.out], h.stepsLeft, h.putBytes, script.PeakBytes
 	return r.afford(cap(r.out))
 }
@@ -122,9 +129,22 @@ func (h *scriptHost) check(spec *Spec) error {
 }
 
 // Permits implements script.Host.
-func (h *scriptHost) Permits(name []byte) (known, permitted bool) {
-	spec := Lookup(name)
-	return spec != nil, h.check(spec) == nil
+func (h *scriptHost) Permits(words [][]byte) (bool, error) {
+	spec := Lookup(words[0])
+	if spec == nil {
+		return false, replyError("ERR Invalid command passed to server.acl_check_cmd()")
+	} else if allowed := h.check(spec) == nil; !allowed || h.keys == nil {
+		return allowed, nil
+	} else if !spec.CheckArity(len(words)) { // which Valkey allows here
+		return spec.FirstKey == 0 || spec.FirstKey >= len(words) || h.keys.Allow(words[spec.FirstKey]), nil
+	}
+	_, err := h.keys.admit(spec, words)
+	return err == nil, nil
+}
+
+// Failed implements script.Host.
+func (h *scriptHost) Failed(name, reply string) {
+	h.r.hasSend, h.failure = h.r.hasSend || strings.EqualFold(name, SendName), cmp.Or[error](h.failure, replyError(reply))
 }
 
 // Call implements script.Host.
@@ -135,6 +155,7 @@ func (h *scriptHost) Call(words [][]byte, resp3 bool) (reply []byte, ok bool) {
 	start := r.savepoint()
 	if err := h.run(words); err != nil {
 		r.fail(start, err)
+		h.Failed(quote(words[0]), err.Error())
 	}
 	h.reply, r.out, r.outStart, r.resp3, r.twin = r.out, out, outStart, outer, outerTwin
 	// A run whose reply is void would only go on with wrong data.
@@ -181,18 +202,21 @@ func (l *locator) Call(words [][]byte, resp3 bool) (reply []byte, ok bool) {
 		if keys := spec.Keys(words, nil); len(keys) > 0 {
 			l.key = keys[0]
 			return nil, false
+		} else if spec.Name == SendName { // whose keys are its receiver's
+			return resp.AppendSimple(nil, "OK"), true
 		}
 	}
 	return l.scriptHost.Call(words, resp3)
 }
 
-// FirstKey returns the first key that a script uses, though it declares none. That is nil if it
+// FirstKey returns the first key that the script of an EVAL uses, though it declares none. That is nil if it
 // ends without any. It fails as script.Script.Run does.
-func FirstKey(s *script.Script, others [][]byte, nowMillis int64, brief bool) (key []byte, err error) {
+func FirstKey(s *script.Script, args [][]byte, nowMillis int64, brief bool) (key []byte, err error) {
 	r := new(Runner)
 	r.env.NowMillis, r.replyLimit = nowMillis, MaxReplyBytes
-	l := &locator{scriptHost: scriptHost{r: r, writes: true}}
-	if err = s.Run(script.Call{Host: l, Args: others, Brief: brief, Patience: script.MaxTime}, func(*script.Reply) {}); errors.Is(err, script.ErrHost) {
+	_, patterns := Unbind(args[1])
+	l := &locator{scriptHost: scriptHost{r: r, keys: patterns, writes: is(args[0], "eval")}}
+	if err = s.Run(script.Call{Host: l, Args: args[3:], Brief: brief, Patience: script.MaxTime}, func(*script.Reply) {}); errors.Is(err, script.ErrHost) {
 		err = nil
 	}
 	return l.key, err

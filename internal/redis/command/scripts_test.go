@@ -141,7 +141,7 @@ func TestFindingTheFirstKeySurvivesAnyCommand(t *testing.T) {
 	random, words := rand.New(rand.NewPCG(1, 2)), bytes.Fields([]byte("k 0 1 2 -1 9 left min streams group help count 1.5 +1"))
 	for _, spec := range All() {
 		for range 200 {
-			args := [][]byte{[]byte(spec.Name)}
+			args := [][]byte{[]byte("eval"), s.Source, []byte("0"), []byte(spec.Name)}
 			for range random.IntN(7) {
 				args = append(args, words[random.IntN(len(words))])
 			}
@@ -169,5 +169,16 @@ func TestABriefRunTakesOnlyAFewScripts(t *testing.T) {
 	h := newHome(t)
 	if !h.expensive(program(Multi, strings.Repeat("eval return(1) 0; ", 9)+"ping")) {
 		t.Error("nine scripts have run while others waited")
+	}
+}
+
+func TestACLCheckCmdKnowsTheUsersPatterns(t *testing.T) {
+	h := newHome(t)
+	for words, want := range map[string]string{
+		"'set', 'cart:{p}', 1": ":1", "'set', 'balance:{p}', 1": "$-1", "'hs.send', 'incr', 'balance:{q}'": "$-1", "'hs.erase', 'cart:{p}'": "$-1",
+		"'set'": ":1", "'set', 'balance:{p}'": "$-1", "'nosuch'": "-ERR Invalid command…",
+	} {
+		source := KeyPatterns{[]byte("cart:*")}.Bind([]byte("return redis.acl_check_cmd(" + words + ")"))
+		h.expect(scripted(Single, "eval", string(source)), want)
 	}
 }

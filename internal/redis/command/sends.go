@@ -2,6 +2,7 @@ package command
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -71,7 +72,7 @@ func send(r *Runner, args [][]byte) error {
 	} else if key := event.ErrorsKeyOf(r.env.Partition); len(key) > MaxKeyBytes || !bytes.Equal(partition.Of(key), r.env.Partition) {
 		return errSendUntagged
 	}
-	r.sent = true
+	r.hasSend = true
 	r.post(to, args[1:])
 	return r.ok()
 }
@@ -160,7 +161,9 @@ func (r *Runner) receive(s *event.Send, first bool) (failed bool) {
 	if returned {
 		err = r.takeBack(s)
 	} else if !s.Restored || r.erasedAt() < s.AtMillis {
+		r.payment = payment{} // each send is a transaction of its own
 		err = r.runCommand(s.Command, true)
+		err = cmp.Or(err, r.broken())
 	}
 	if r.refusal != nil && (!first || r.void()) {
 		return false

@@ -156,9 +156,48 @@ func TestAScriptsSendGoesOnlyIfNothingFails(t *testing.T) {
 		}
 	}
 	h.check("exists {p}", ":0")
-	if h.check("eval redis.pcall('decr','{p}text')"+send+" 0", "$-1"); len(h.outbox()) != 1 {
-		t.Error("an error that a script has handled stops its send")
+}
+
+func TestAScriptsPaymentIsAllOrNothing(t *testing.T) {
+	const debit, send, fails = "redis.call('decr',KEYS[1])", "redis.call('hs.send','incr','{r}')", "('decr',KEYS[1]..'text')"
+	for _, source := range []string{
+		debit + "redis.call" + fails + send,
+		debit + "error()redis.call([[HS.Send]],'incr','{r}')",
+		debit + "error()redis.call(ARGV[1],'incr','{r}')",
+		debit + "redis.call('hs.send','incr')",
+		debit + "redis.call('hs.'..'send','incr',nil)",
+		debit + "redis.pcall('hs.'..'send','get','{r}')",
+		debit + "redis.pcall('hs.send','set','{r}',('x'):rep(2^21))",
+		debit + "pcall(function()redis.call('llen',KEYS[1])" + send + "end)",
+		"redis.pcall" + fails + send,
+		"redis.pcall('decrby',KEYS[1],nil)" + send,
+		"redis.pcall('debit',KEYS[1])" + send,
+		send + "redis.pcall" + fails,
+	} {
+		eval := "eval " + source + " 1 {q}"
+		if strings.Contains(source, "ARGV") {
+			eval += " HS.SEND"
+		}
+		sender, h := newHome(t), newReceiver(t)
+		h.check("set {q}text x", "+OK")
+		for _, p := range []*Program{program(Single, eval), program(Multi, "decr {q};"+eval), program(Atomic, "decr {q};"+eval)} {
+			if reply := h.parse(h.write(p)); !reply.IsError() || len(h.effects) > 0 {
+				t.Errorf("%s gives %v, and has written %d bytes", p.Commands, reply, len(h.effects))
+			}
+		}
+		sender.expect(program(Atomic, "hs.send "+eval+"; hs.send eval "+debit+send+" 1 {q}"), "*2 +OK +OK")
+		h.deliverAll(sender.outbox())
+		if sent := h.outbox(); len(sent) != 2 || string(sent[0].To) != "p" || string(sent[1].To) != "r" || string(h.do("get {q}").Bytes) != "-1" {
+			t.Errorf("when it is sent, %s does not fail alone and as a whole", source)
+		}
 	}
+}
+
+func TestAScriptWithoutASendKeepsItsWrites(t *testing.T) {
+	h := newHome(t)
+	h.expect(scripted(Single, "eval", "-- no 'hs.send' here\n"+setKey+"redis.pcall('incr', KEYS[1]) error()"), "-ERR …")
+	h.check("getdel {p}k", "$7 written")
+	h.expect(scripted(Atomic, "eval", setKey+"redis.pcall('incr', KEYS[1]) return 1"), "*1 :1")
 }
 
 func TestSendsCannotMultiplyWithoutEnd(t *testing.T) {

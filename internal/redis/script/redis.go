@@ -49,19 +49,18 @@ func (m *machine) hostFunctions() functions {
 	}
 }
 
-// call runs a command. It returns its reply as the arguments of build, or nil, nil and the text of its error.
-func (m *machine) call(f lua.Frame) lua.Outcome {
-	fail := func(text string) lua.Outcome { return f.ReturnValues(lua.Nil(), lua.Nil(), lua.String(text)) }
+// words returns a function's arguments as those of a command, or an error reply.
+func (m *machine) words(f lua.Frame) (words [][]byte, problem string) {
 	const numberBytes = 25
 	n, bytes := f.ArgumentCount(), 0
 	if n == 0 {
-		return fail("ERR Please specify at least one argument for this call")
+		return nil, "ERR Please specify at least one argument for this call"
 	}
 	for i := range n {
 		if text, ok := f.String(i); ok {
 			bytes += len(text)
 		} else if bytes += numberBytes; f.Kind(i) != lua.NumberKind {
-			return fail("ERR Command arguments must be strings or integers")
+			return nil, "ERR Command arguments must be strings or integers"
 		}
 	}
 	m.reserve(f, float64(bytes))
@@ -74,6 +73,18 @@ func (m *machine) call(f lua.Frame) lua.Outcome {
 			buffer = appendNumber(buffer, numberArg(f, i))
 		}
 		words[i] = buffer[start:len(buffer):len(buffer)]
+	}
+	return words, ""
+}
+
+// call runs a command. It returns its reply as the arguments of build, or nil, nil and the text of its error.
+func (m *machine) call(f lua.Frame) lua.Outcome {
+	fail := func(text string) lua.Outcome { return f.ReturnValues(lua.Nil(), lua.Nil(), lua.String(text)) }
+	words, problem := m.words(f)
+	if problem != "" {
+		name, _ := f.String(0)
+		m.Host.Failed(name, problem)
+		return fail(problem)
 	}
 	m.inHost = true
 	reply, ok := m.Host.Call(words, m.resp3)
@@ -170,9 +181,12 @@ func (m *machine) redisLibrary() functions {
 			return f.Return()
 		},
 		"acl_check_cmd": func(f lua.Frame) lua.Outcome {
-			require(f, f.ArgumentCount() > 0, "ERR Please specify at least one argument for this call")
-			known, permitted := m.Host.Permits([]byte(stringArg(f, 0)))
-			require(f, known, "ERR Invalid command passed to server.acl_check_cmd()")
+			words, problem := m.words(f)
+			require(f, problem == "", problem)
+			permitted, err := m.Host.Permits(words)
+			if err != nil {
+				f.ThrowString(err.Error())
+			}
 			return f.ReturnBool(permitted)
 		},
 	}

@@ -56,8 +56,10 @@ type Host interface {
 	// Call returns a command's reply, which need only last until the next. It may keep the words.
 	// If it reports false, the script is stopped.
 	Call(words [][]byte, resp3 bool) (reply []byte, ok bool)
-	// Permits reports whether there is such a command, and whether this script may call it.
-	Permits(name []byte) (known, permitted bool)
+	// Failed tells of a command that never came to Call, as its words were not all strings or numbers.
+	Failed(name, reply string)
+	// Permits reports whether this script may call a command. It fails if there is no such command.
+	Permits(words [][]byte) (bool, error)
 	// Restart undoes all calls so far, as the script is to start again with up to PeakBytes.
 	// If it reports false, the script is stopped.
 	Restart() bool

@@ -30,6 +30,8 @@ type Script struct {
 	SHA string
 	// NoWrites says that its first line has that flag.
 	NoWrites bool
+	// NamesSend says that a string in its source has HS.SEND.
+	NamesSend bool
 
 	code      *lua.Prototype
 	codeBytes int // of memory, which can be a hundred times the source
@@ -61,8 +63,18 @@ func compile(source string) (_ *Script, err error) {
 	loaded := must(scale.LoadPrototype(s.code))
 	s.codeBytes = int(must(scale.HeapBytes()))
 	runtime.KeepAlive(loaded)
-	s.Packed = s.pack()
+	s.Packed, s.NamesSend = s.pack(), namesSend(body)
 	return s, nil
+}
+
+func namesSend(source string) bool {
+	for source != "" {
+		token := source[:tokenSize(source)]
+		if source = source[len(token):]; strings.Contains(`"'[`, token[:1]) && strings.Contains(strings.ToLower(token), "hs.send") {
+			return true
+		}
+	}
+	return false
 }
 
 // cutShebang reads a first line such as "#!lua flags=no-writes", and leaves it empty.

@@ -16,7 +16,9 @@ func (echoHost) Call(words [][]byte, _ bool) ([]byte, bool) {
 	return words[len(words)-1], string(words[0]) != "stop"
 }
 
-func (echoHost) Permits([]byte) (bool, bool) { return true, true }
+func (echoHost) Failed(_, _ string) {}
+
+func (echoHost) Permits([][]byte) (bool, error) { return true, nil }
 
 func (echoHost) Restart() bool { return true }
 

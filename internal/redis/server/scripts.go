@@ -54,51 +54,56 @@ func (c *conn) loadScript(source []byte) (*script.Script, error) {
 // locating lets one script at a time run long to find its partition.
 var locating = make(chan struct{}, 1)
 
-// locate returns a key in the partition of a script that declares none: the first that it uses.
-// If it uses none, any will do.
-func (c *conn) locate(args [][]byte) (key []byte, err error) {
-	source, _ := command.Unbind(args[1])
-	s, err := c.loadScript(source)
-	if err != nil {
-		return nil, err
+// locate returns the partition of some commands that declare no key: that of the first key that a script among them
+// uses. If they use none, any will do. It is nil if there is no script.
+func (c *conn) locate(commands ...[][]byte) (name []byte, _ error) {
+	for _, args := range commands {
+		if command.Lookup(args[0]).Flags&command.Scripted == 0 {
+			continue
+		}
+		source, _ := command.Unbind(args[1])
+		s, err := c.loadScript(source)
+		if err != nil {
+			return nil, err
+		}
+		if name == nil {
+			name = []byte(s.SHA)
+		} else if c.task.LeaveLoop(); c.expired() != nil { // a transaction may have thousands
+			return nil, refusal(tryAgain + string(c.expired()))
+		}
+		if key, err := c.firstKey(s, args); key != nil || err != nil {
+			return partition.Of(key), err
+		}
 	}
+	return name, nil
+}
+
+func (c *conn) firstKey(s *script.Script, args [][]byte) (key []byte, err error) {
 	now := c.server.options.Backend.Time().UnixMilli()
-	if key, err = command.FirstKey(s, args[3:], now, true); err != nil {
+	if key, err = command.FirstKey(s, args, now, true); err != nil {
 		if cause := c.expired(); cause != nil {
-			return []byte(s.SHA), refusal(tryAgain + string(cause))
+			return nil, refusal(tryAgain + string(cause))
 		}
 		c.block(func() {
 			select {
 			case locating <- struct{}{}:
 				defer func() { <-locating }()
-				key, err = command.FirstKey(s, args[3:], now, false)
+				key, err = command.FirstKey(s, args, now, false)
 			case <-time.After(script.MaxTime):
 				err = refusal(tryAgain + "overloaded: other long scripts that declare no keys are running")
 			}
 		})
-	}
-	if key == nil {
-		key = []byte(s.SHA)
 	}
 	return key, err
 }
 
 // executeKeyless runs a script that declares no keys.
 func (c *conn) executeKeyless(spec *command.Spec, args [][]byte) error {
-	key, err := c.locate(args)
+	name, err := c.locate(args)
 	if err == nil {
-		c.executeIn(partition.Of(key), spec, args, shape{})
+		c.executeIn(name, spec, args, shape{})
 	}
 	return err
-}
-
-// keyInTransaction stands for the keys of a script that declares none, inside MULTI.
-func (c *conn) keyInTransaction(args [][]byte) []byte {
-	if c.tx.partition != nil {
-		return c.tx.partition // which is in itself
-	}
-	key, _ := c.locate(args) // the script will get its error in its turn
-	return key
 }
 
 // script runs SCRIPT.

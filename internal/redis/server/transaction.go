@@ -224,6 +224,9 @@ func (c *conn) exec() error {
 	}
 	c.leaveLoop(tx.heldBytes)
 	defer func() { c.tx = nil }() // it stays charged to the budget while its parts wait for room
+	if tx.partition == nil && tx.obstacle == nil {
+		tx.partition, tx.obstacle = c.locate(tx.commands...)
+	}
 	kind := call.Read
 	switch {
 	case tx.spoiled:
