@@ -216,7 +216,7 @@ func newBackupListCommand() *cobra.Command {
 	place.addFlags(cmd, "from")
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		a, catalog, damage, err := place.catalog(cmd.Context())
+		a, catalog, err := place.catalog(cmd.Context())
 		if err != nil {
 			return err
 		}
@@ -240,22 +240,19 @@ func newBackupListCommand() *cobra.Command {
 			l.Moments, text = append(l.Moments, momentsSpan{s.From.Time(), s.To.Time()}), text+"  "+s.String()+"\n"
 		}
 		if asJSON {
-			return errors.Join(json.NewEncoder(cmd.OutOrStdout()).Encode(l), damage)
+			return errors.Join(json.NewEncoder(cmd.OutOrStdout()).Encode(l), catalog.Damage())
 		}
 		_, err = fmt.Fprint(cmd.OutOrStdout(), text)
-		return errors.Join(err, damage)
+		return errors.Join(err, catalog.Damage())
 	}
 	return cmd
 }
 
-// catalog leaves out the generations whose ends cannot be read, and returns their damage.
-func (p *backupPlace) catalog(ctx context.Context) (a *archive.Archive, catalog archive.Catalog, damage, err error) {
-	if a, err = p.open(ctx); err != nil {
-		return nil, nil, nil, err
-	} else if catalog, err = a.Catalog(ctx); errors.Is(err, archive.ErrDamaged) {
-		return a, catalog, err, nil
+func (p *backupPlace) catalog(ctx context.Context) (a *archive.Archive, catalog archive.Catalog, err error) {
+	if a, err = p.open(ctx); err == nil {
+		catalog, err = a.Catalog(ctx)
 	}
-	return a, catalog, nil, err
+	return a, catalog, err
 }
 
 func newBackupVerifyCommand() *cobra.Command {
@@ -275,21 +272,22 @@ fits the data that it is for. It needs no cluster.`,
 	cmd.Flags().BoolVar(&newest, "newest", false, "read only each shard's last copy, with its log")
 	cmd.Flags().IntVar(&parallel, "parallel", backup.DefaultParallel, "the `number` of shards to read at once")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		a, catalog, damage, err := place.catalog(cmd.Context())
+		a, catalog, err := place.catalog(cmd.Context())
 		if err != nil {
 			return err
 		}
-		spans := catalog.Spans()
-		if len(spans) == 0 {
-			return cmp.Or(damage, errors.New("the backup is unfinished: there is no moment that it has of every shard"))
+		latest := catalog.Latest()
+		if latest == 0 {
+			return cmp.Or(catalog.Damage(), errors.New("the backup is unfinished: there is no moment that it has of every shard"))
 		}
 		for shard := 0; newest && shard < len(catalog); shard++ {
-			catalog[shard] = catalog[shard][len(catalog[shard])-1:]
+			last := catalog[shard][len(catalog[shard])-1] // a second writer may have gone on with another
+			catalog[shard] = slices.DeleteFunc(catalog[shard], func(g *archive.Generation) bool { return g != last && (last.Covers(latest) || !g.Covers(latest)) })
 		}
-		if err := backup.Verify(cmd.Context(), a, slices.Concat(catalog...), parallel, cmd.ErrOrStderr()); err != nil || damage != nil {
-			return errors.Join(damage, err)
+		if err := backup.Verify(cmd.Context(), a, slices.Concat(catalog...), parallel, cmd.ErrOrStderr()); err != nil {
+			return err
 		}
-		_, err = fmt.Fprintf(cmd.OutOrStdout(), "The backup is sound, up to %s.\n", archive.FormatDate(spans[len(spans)-1].To))
+		_, err = fmt.Fprintf(cmd.OutOrStdout(), "The backup is sound, up to %s.\n", archive.FormatDate(latest))
 		return err
 	}
 	return cmd
@@ -316,15 +314,15 @@ Every moment of the last AGE stays, and so does the latest, however old it is.`,
 		if err != nil {
 			return fmt.Errorf("--keep: %w", err)
 		}
-		a, catalog, damage, err := place.catalog(cmd.Context())
+		a, catalog, err := place.catalog(cmd.Context())
 		if err != nil {
 			return err
 		}
-		spans := catalog.Spans()
-		if len(spans) == 0 {
-			return errors.Join(damage, errors.New("the backup is unfinished, so nothing was deleted"))
+		latest := catalog.Latest()
+		if latest == 0 {
+			return errors.Join(catalog.Damage(), errors.New("the backup is unfinished, so nothing was deleted"))
 		}
-		cutoff, count, verb := min(stream.DateOf(time.Now().Add(-age)), spans[len(spans)-1].To), 0, "Deleted"
+		cutoff, count, verb := min(stream.DateOf(time.Now().Add(-age)), latest), 0, "Deleted"
 		for _, shard := range a.AllShards() {
 			pruned, err := a.Prune(cmd.Context(), shard, cutoff, dry)
 			if count += len(pruned); err != nil {

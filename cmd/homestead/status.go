@@ -29,7 +29,8 @@ func newStatusCommand() *cobra.Command {
 		Long: `Show who can read and write, what is wrong, and what to do.
 
 It gets the list of nodes from the node or gateway at --addr, and then asks each
-of them. The exit status is 1 unless the whole cluster is healthy.`,
+of them. The exit status is 1 unless the whole cluster is healthy, and any
+backup is keeping up.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			options, err := target.options(cmd)
@@ -49,6 +50,8 @@ of them. The exit status is 1 unless the whole cluster is healthy.`,
 			}
 			if err == nil && !cluster.Healthy {
 				return errors.New("the cluster is not healthy")
+			} else if err == nil && cluster.Backup.Fails() {
+				return errors.New("the backup is failing")
 			}
 			return err
 		},

@@ -4,6 +4,10 @@ import (
 	"context"
 	"errors"
 	"time"
+
+	"github.com/homestead-db/homestead/internal/backup/archive"
+	"github.com/homestead-db/homestead/internal/backup/pull"
+	"github.com/homestead-db/homestead/internal/core/stream"
 )
 
 // cleanupTime is allowed for removing an unfinished copy. Pruning removes what is left.
@@ -50,13 +54,44 @@ func (f *follower) stepCopy(ctx context.Context) (wait time.Duration, err error)
 	if old := f.current; f.copying.err != nil || f.next.End.Date < f.next.From || old != nil && old.End.Date < f.next.From {
 		return wait, f.copying.err
 	}
-	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
-	defer cancel()
 	// If Finish fails, it may yet have taken effect, and another follower have gone on from there.
-	t, bytes := f.next, f.copying.bytes
+	t, bytes, continues := f.next, f.copying.bytes, f.current != nil
 	f.copying.cancel()
 	f.current, f.next, f.copying = t, nil, nil
-	return 0, t.Finish(ctx, bytes)
+	if err = t.Finish(ctx, bytes); err == nil && !continues {
+		err = f.joinNeighbours(ctx)
+	}
+	if err != nil && !errors.Is(err, pull.ErrGap) {
+		return 0, err
+	}
+	return 0, f.stepCheck(ctx)
+}
+
+// joinNeighbours follows a copy that continued no generation. Another follower may have made one at the same time,
+// and either may now give way. Each looks only once its own is finished, so at least one of them finds both.
+func (f *follower) joinNeighbours(ctx context.Context) error {
+	newest, err := f.archive.Newest(ctx, f.source.Number, archive.Forever)
+	if newest == nil {
+		return err
+	} else if err := f.extend(ctx, f.current, newest.From); err != nil {
+		return err
+	}
+	earlier, err := f.archive.Newest(ctx, f.source.Number, f.current.From-1)
+	if earlier == nil || earlier.Checker()(ctx) != nil {
+		return err
+	}
+	return f.extend(ctx, newTail(earlier), f.current.From)
+}
+
+// extend stores a generation's log up to a date.
+func (f *follower) extend(ctx context.Context, t *tail, date stream.Date) (err error) {
+	for wait := time.Duration(0); err == nil && t.End.Date < date; {
+		sleep(ctx, wait)
+		if wait, err = f.advance(ctx, t, date); err == nil && time.Since(f.keptAt) >= keepInterval {
+			err = f.keep(ctx)
+		}
+	}
+	return err
 }
 
 // beginCopy has a turn, which the copy gives back.

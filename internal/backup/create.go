@@ -2,7 +2,6 @@ package backup
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"sync"
@@ -59,7 +58,7 @@ func Create(ctx context.Context, cluster *pull.Cluster, a *archive.Archive, o Op
 	}
 	running, stop := context.WithCancel(ctx)
 	defer stop()
-	c := &creation{Options: o, began: cluster.Began, stop: stop, meter: progress.New(o.Log, "backing up", progress.Bytes, 0)}
+	c := &creation{Options: o, cluster: cluster, began: cluster.Began, stop: stop, pruner: newPruner(o.Every, o.Keep), meter: progress.New(o.Log, "backing up", progress.Bytes, 0)}
 	defer c.meter.Stop()
 	group, running := errgroup.WithContext(running)
 	turns := make(chan struct{}, max(o.Parallel, 1))
@@ -85,9 +84,11 @@ func Create(ctx context.Context, cluster *pull.Cluster, a *archive.Archive, o Op
 // A creation is what the followers of one run share.
 type creation struct {
 	Options
-	began stream.Date
-	stop  func()
-	meter *progress.Meter
+	cluster *pull.Cluster
+	began   stream.Date
+	pruner  *pruner
+	stop    func()
+	meter   *progress.Meter
 
 	mu      sync.Mutex
 	shards  []*shardCreation
@@ -101,6 +102,7 @@ type shardCreation struct {
 	number   topology.Shard
 	span     archive.Span // of its generation
 	storedAt time.Time
+	reported archive.Generation // that generation, as it was then
 	// Of its copy, so many bytes have been read, which were some share of it.
 	bytes int64
 	share float64
@@ -110,22 +112,17 @@ func (s *shardCreation) supervise(ctx context.Context, f *follower) error {
 	if s.Follow && s.Keep > 0 {
 		var pruning sync.WaitGroup
 		defer pruning.Wait()
-		pruning.Go(func() { prune(ctx, f.archive, s.number, s.Every, s.Keep, s.report) })
+		pruning.Go(func() { s.pruner.run(ctx, f.archive, s.number, s.report) })
 	}
 	var failingSince, reportedAt time.Time
 	for {
 		err := f.run(ctx)
 		s.mu.Lock()
-		done, storedAt := s.reached != 0 && !s.Follow, s.storedAt
+		reached, storedAt := s.reached != 0, s.storedAt
 		s.bytes, s.share = 0, 0
 		s.mu.Unlock()
-		if done {
-			release, cancel := context.WithTimeout(context.WithoutCancel(ctx), cleanupTime)
-			defer cancel()
-			_ = f.source.Keep(release, stream.Hold{Reader: f.hold.Reader}) // or else it lapses
-		}
 		if ctx.Err() != nil {
-			return nil
+			return s.end(context.WithoutCancel(ctx), f, reached)
 		}
 		if failingSince.IsZero() || storedAt.After(failingSince) {
 			failingSince = time.Now()
@@ -139,6 +136,22 @@ func (s *shardCreation) supervise(ctx context.Context, f *follower) error {
 		}
 		sleep(ctx, retryDelay)
 	}
+}
+
+// end leaves a receipt for the date that the run reports. Unless the run has done its job, the log is kept for the next.
+func (s *shardCreation) end(ctx context.Context, f *follower, reached bool) (err error) {
+	if reached {
+		err = s.reported.StoreReceipt(ctx)
+	}
+	if f.hold.Complete = 0; reached && !s.Follow {
+		f.hold = stream.Hold{Reader: f.hold.Reader}
+	}
+	ctx, cancel := context.WithTimeout(ctx, cleanupTime)
+	defer cancel()
+	if !f.keptAt.IsZero() || reached {
+		_ = f.source.Keep(ctx, f.hold) // or else it lapses
+	}
+	return err
 }
 
 func sleep(ctx context.Context, d time.Duration) {
@@ -181,6 +194,7 @@ func (s *shardCreation) copied(bytes int, share float64) {
 func (s *shardCreation) stored(g *archive.Generation) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.reported = *g
 	span := archive.Span{From: g.From, To: g.End.Date}
 	if s.reached == 0 && time.Duration(s.began-g.From) >= s.Every {
 		span = archive.Span{} // it is about to be copied again
@@ -210,25 +224,20 @@ func (s *shardCreation) stored(g *archive.Generation) {
 	}
 }
 
+func (s *shardCreation) origin(ctx context.Context, regions int) archive.Origin {
+	return s.cluster.Describe(ctx, regions)
+}
+
 func (s *shardCreation) gap(_ context.Context, cause error) error {
+	s.damaged(cause)
+	return nil
+}
+
+func (s *shardCreation) damaged(cause error) {
 	s.mu.Lock()
 	s.span = archive.Span{}
 	s.mu.Unlock()
 	s.report(fmt.Errorf("%w, so it is copied again", cause))
-	return nil
 }
 
 func (s *shardCreation) renewing(context.Context) error { return nil }
-
-// prune goes by the archive's own dates, so a machine's wrong clock deletes nothing.
-func prune(ctx context.Context, a *archive.Archive, shard topology.Shard, every, keep time.Duration, report func(error)) {
-	for ; ctx.Err() == nil; sleep(ctx, min(every, time.Hour)) {
-		newest, err := a.Newest(ctx, shard, archive.Forever)
-		if newest != nil {
-			_, err = a.Prune(ctx, shard, newest.End.Date-stream.Date(keep), false)
-		}
-		if err != nil && !errors.Is(err, context.Canceled) {
-			report(fmt.Errorf("pruning shard %d: %w", shard, err))
-		}
-	}
-}

@@ -7,6 +7,7 @@ package backup
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"time"
 
@@ -26,10 +27,6 @@ const (
 	segmentBytes = 8 << 20
 	// keepInterval is how often a follower renews its hold.
 	keepInterval = time.Second
-	// checkInterval is how often a follower makes sure that its copy is still there. A write would not show that.
-	checkInterval = time.Minute
-	// storeTimeout bounds a wait for the bucket, so that a silent one is reported.
-	storeTimeout = 2 * time.Minute
 
 	// ReaderPrefix begins the name of every backup's hold.
 	ReaderPrefix = "backup"
@@ -48,18 +45,23 @@ type follower struct {
 	turns chan struct{}
 	observer
 
-	current, next     *tail // either may be nil
-	copying           *copying
-	keptAt, checkedAt time.Time
+	current, next *tail // either may be nil
+	copying       *copying
+	checking      *checking
+	keptAt        time.Time
 }
 
 // An observer is whoever runs a follower.
 type observer interface {
+	// origin describes the cluster as it is now, with at least so many regions if it can.
+	origin(ctx context.Context, regions int) archive.Origin
 	// goal is a date that someone is waiting for the archive to reach, or zero.
 	goal() stream.Date
 	// copied and stored are told of progress.
 	copied(bytes int, share float64)
 	stored(g *archive.Generation)
+	// damaged is told why a new copy is made before its time.
+	damaged(cause error)
 	// gap and renewing may end the run with an error: as the log can no longer be continued, and before each hold.
 	gap(ctx context.Context, cause error) error
 	renewing(ctx context.Context) error
@@ -72,6 +74,9 @@ type tail struct {
 	bytes    int
 	read     archive.End
 	storedAt time.Time
+	// regions are those that the archive is known to name, and sound says that the generation has passed a check.
+	regions int
+	sound   bool
 }
 
 func newTail(g *archive.Generation) *tail {
@@ -81,6 +86,7 @@ func newTail(g *archive.Generation) *tail {
 // run goes on from wherever the archive ends, until it fails or ctx ends.
 func (f *follower) run(ctx context.Context) error {
 	defer f.abandonCopy(ctx)
+	defer f.endChecks()
 	if err := f.resume(ctx); err != nil {
 		return err
 	}
@@ -96,15 +102,13 @@ func (f *follower) run(ctx context.Context) error {
 }
 
 func (f *follower) resume(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
-	defer cancel()
-	f.current, f.checkedAt = nil, time.Now()
-	if err := f.archive.Renew(ctx); err != nil {
+	f.current = nil
+	if err := f.archive.Renew(ctx, f.origin(ctx, 0)); err != nil {
 		return err
 	}
 	g, err := f.archive.Newest(ctx, f.source.Number, archive.Forever)
-	if errors.Is(err, archive.ErrDamaged) { // a new copy is the remedy
-		return nil
+	if g != nil && g.Damage != nil {
+		f.damaged(g.Damage)
 	} else if g != nil {
 		f.current = newTail(g)
 	}
@@ -112,11 +116,14 @@ func (f *follower) resume(ctx context.Context) error {
 }
 
 func (f *follower) step(ctx context.Context) (wait time.Duration, err error) {
-	wait = pollInterval
-	if t := f.current; t != nil {
+	if wait = pollInterval; f.current != nil {
+		err = f.stepCheck(ctx)
+	}
+	if t := f.current; t != nil && err == nil {
 		if wait, err = f.advance(ctx, t, f.goal()); errors.Is(err, pull.ErrGap) {
-			f.current, err = nil, f.gap(ctx, err)
-		} else if err == nil && t.read.Date > 0 {
+			f.dropCurrent()
+			err = f.gap(ctx, err)
+		} else if err == nil && t.sound && t.read.Date > 0 {
 			f.stored(t.Generation)
 		}
 	}
@@ -124,11 +131,6 @@ func (f *follower) step(ctx context.Context) (wait time.Duration, err error) {
 		var sooner time.Duration
 		sooner, err = f.stepCopy(ctx)
 		wait = min(wait, sooner)
-	}
-	if err == nil && f.current != nil && time.Since(f.checkedAt) >= checkInterval {
-		checking, cancel := context.WithTimeout(ctx, storeTimeout)
-		defer cancel()
-		f.checkedAt, err = time.Now(), f.current.Check(checking)
 	}
 	if err == nil && time.Since(f.keptAt) >= keepInterval {
 		err = f.keep(ctx)
@@ -148,10 +150,10 @@ func (f *follower) advance(ctx context.Context, t *tail, goal stream.Date) (wait
 	}
 	awaited := t.End.Date < goal
 	if t.read != t.End && (awaited && t.read.Date >= goal || t.bytes >= segmentBytes || time.Since(t.storedAt) >= segmentTime) {
-		ctx, cancel := context.WithTimeout(ctx, storeTimeout)
-		defer cancel()
 		began := time.Now()
-		if _, err := t.Append(ctx, t.entries, t.read); err != nil {
+		if err := f.nameRegions(ctx, t); err != nil {
+			return 0, err
+		} else if _, err := t.Append(ctx, t.entries, t.read); err != nil {
 			return 0, err
 		}
 		t.entries, t.bytes, t.storedAt = nil, 0, began
@@ -163,6 +165,23 @@ func (f *follower) advance(ctx context.Context, t *tail, goal stream.Date) (wait
 		return eagerInterval, nil
 	}
 	return pollInterval, nil
+}
+
+// nameRegions has the archive name the region of each lane that has been read, as users may have their homes there.
+func (f *follower) nameRegions(ctx context.Context, t *tail) error {
+	regions := len(t.read.Cursor)
+	for regions > 0 && t.read.Cursor[regions-1].Position == 0 {
+		regions--
+	}
+	if regions <= max(t.regions, len(f.archive.Regions)) {
+		return nil
+	}
+	origin := f.origin(ctx, regions)
+	if len(origin.AllRegions()) < regions {
+		return fmt.Errorf("shard %d has a lane of a region that no node has named", f.source.Number)
+	}
+	t.regions = regions
+	return f.archive.Renew(ctx, origin)
 }
 
 // keep holds the log after both tails. Without any, it only shows that the follower runs.
@@ -179,7 +198,7 @@ func (f *follower) keep(ctx context.Context) error {
 			}
 		}
 	}
-	if f.current != nil {
+	if f.current != nil && f.current.sound {
 		f.hold.Complete = f.current.End.Date
 	}
 	return f.source.Keep(ctx, f.hold)

@@ -14,6 +14,7 @@ import (
 
 	"github.com/homestead-db/homestead/internal/backup/archive"
 	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/core/lane"
 	"github.com/homestead-db/homestead/internal/core/stream"
 	"github.com/homestead-db/homestead/internal/storage/bucket"
@@ -31,6 +32,7 @@ type mockShard struct {
 	snapshots map[topology.NodeID]int
 	readAt    map[topology.NodeID]time.Time
 	outage    bool
+	leader    topology.NodeID
 }
 
 const mockLeader = 1
@@ -41,7 +43,7 @@ type mockHost struct {
 }
 
 func (mockHost) Origin() archive.Origin {
-	return archive.Origin{Cluster: "c", Founding: "f", Regions: []string{"a", "b"}, Shards: 1}
+	return archive.Origin{Cluster: "c", Founding: "f", Regions: []string{"a", "b"}, Shards: 1, Format: wire.Newest}
 }
 
 func (mockHost) Shards() []topology.Shard { return []topology.Shard{0} }
@@ -56,7 +58,7 @@ func (h mockHost) Ask(_ context.Context, r *stream.Request) (*stream.Response, e
 	if h.dead[h.id] {
 		return nil, errors.New("dead")
 	}
-	response, last := &stream.Response{Leads: h.id == mockLeader, Date: stream.DateOf(time.Now())}, lane.Position(time.Since(h.began)/time.Second)
+	response, last := &stream.Response{Leads: h.id == h.leader, Date: stream.DateOf(time.Now())}, lane.Position(time.Since(h.began)/time.Second)
 	switch response.Cursor[0].Position = last; r.Op {
 	case stream.Open:
 		h.snapshots[h.id]++
@@ -99,16 +101,54 @@ func (b flakyBucket) Put(ctx context.Context, name string, data []byte) (err err
 	return b.Bucket.Put(ctx, name, data)
 }
 
-func TestAgentsKeepOneFollowerThroughFailures(t *testing.T) {
+// withMockShard runs a test on a fake clock.
+func withMockShard(t *testing.T, test func(*testing.T, *mockShard)) {
 	// The compressor's channels are made at its first use, which must not be inside the bubble.
 	if _, err := archive.Create(t.Context(), bucket.Folder(t.TempDir()), nil, mockHost{}.Origin()); err != nil {
 		t.Fatal(err)
 	}
 	synctest.Test(t, func(t *testing.T) {
-		s := &mockShard{
-			began: time.Now(), kept: map[topology.NodeID]time.Duration{}, dead: map[topology.NodeID]bool{},
+		test(t, &mockShard{
+			began: time.Now(), leader: mockLeader, kept: map[topology.NodeID]time.Duration{}, dead: map[topology.NodeID]bool{},
 			snapshots: map[topology.NodeID]int{}, readAt: map[topology.NodeID]time.Time{},
-		}
+		})
+	})
+}
+
+func TestTwoFirstCopiesLeaveNoDateBetweenThem(t *testing.T) {
+	for _, order := range [][]int{{0, 1}, {1, 0}} {
+		withMockShard(t, func(t *testing.T, s *mockShard) {
+			must := func(_ time.Duration, err error) {
+				if t.Helper(); err != nil {
+					t.Fatal(err)
+				}
+			}
+			ctx := t.Context()
+			a, err := archive.Create(ctx, bucket.Folder(t.TempDir()), nil, mockHost{}.Origin())
+			must(0, err)
+			var followers []*follower
+			for _, id := range []topology.NodeID{2, 3} {
+				s.kept[id] = time.Hour
+				agent := NewAgent(Schedule{Every: time.Hour, BytesPerSecond: 1 << 20}, topology.Node{ID: id}, mockHost{s, id}, slog.New(slog.DiscardHandler))
+				f := agent.newStandby(0).newFollower(a)
+				must(0, f.resume(ctx))
+				must(f.stepCopy(ctx))
+				must(f.advance(ctx, f.next, f.next.From))
+				followers = append(followers, f)
+				time.Sleep(segmentTime / 4)
+			}
+			for _, i := range order {
+				must(followers[i].stepCopy(ctx))
+			}
+			if catalog, err := a.Catalog(ctx); err != nil || len(catalog[0]) != 2 || len(catalog.Spans()) != 1 {
+				t.Errorf("copies that were finished in the order %v are %v, with the spans %v (%v)", order, catalog, catalog.Spans(), err)
+			}
+		})
+	}
+}
+
+func TestAgentsKeepOneFollowerThroughFailures(t *testing.T) {
+	withMockShard(t, func(t *testing.T, s *mockShard) {
 		folder := bucket.Folder(t.TempDir())
 		schedule := Schedule{To: flakyBucket{folder, s}, Every: 200 * time.Second, Keep: 30 * time.Second, BytesPerSecond: 1 << 20}
 		var agents []*Agent
@@ -146,7 +186,7 @@ func TestAgentsKeepOneFollowerThroughFailures(t *testing.T) {
 					t.Errorf("%s, the leader has made a copy", when)
 				}
 			})
-			if err != nil || len(got) != spans || taken != copies || followers != 1 || time.Since(got[spans-1].To.Time()) > 3*time.Second {
+			if err = errors.Join(err, catalog.Damage()); err != nil || len(got) != spans || taken != copies || followers != 1 || time.Since(got[spans-1].To.Time()) > 3*time.Second {
 				t.Fatalf("%s, at %v, there are %d followers, %d copies and the spans %v (%v)", when, time.Now(), followers, taken, got, err)
 			}
 			return got
@@ -181,6 +221,14 @@ func TestAgentsKeepOneFollowerThroughFailures(t *testing.T) {
 			t.Fatal(err)
 		}
 		expect("after the bucket was emptied", 80*time.Second, 1, 5)
+
+		s.change(func() { s.outage, s.kept[5] = true, time.Hour })
+		time.Sleep(30 * time.Second)
+		s.change(func() { s.outage, s.leader, s.dead[mockLeader] = false, 6, true })
+		expect("after an outage and a change of leader", 30*time.Second, 1, 5)
+		if trouble := agents[5].Trouble(); trouble != "" {
+			t.Errorf("a node that has come to lead still has the trouble %q", trouble)
+		}
 
 		schedule.To = bucket.Folder(t.TempDir())
 		s.change(func() { s.dead[3] = false })

@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"slices"
 	"strings"
@@ -27,6 +28,8 @@ const (
 	rankTime    = 250 * time.Millisecond
 	// restTime after a failure gives every other replica its turn.
 	restTime = 10 * time.Second
+	// longestBackoff bounds the wait between attempts to take the work back, which doubles from restTime.
+	longestBackoff = 10 * time.Minute
 	// tieTime is how far apart two followers are that both keep up.
 	tieTime = stream.Date(5 * time.Second)
 )
@@ -65,6 +68,7 @@ type Agent struct {
 	logger  *slog.Logger
 	replica pull.Replica
 	turns   chan struct{}
+	pruner  *pruner
 
 	mu      sync.Mutex
 	running map[topology.Shard]bool
@@ -74,7 +78,7 @@ type Agent struct {
 // NewAgent returns an agent that has yet to run.
 func NewAgent(s Schedule, self topology.Node, host Host, logger *slog.Logger) *Agent {
 	return &Agent{
-		Schedule: s, self: self, host: host, logger: logger, turns: make(chan struct{}, 1),
+		Schedule: s, self: self, host: host, logger: logger, turns: make(chan struct{}, 1), pruner: newPruner(s.Every, s.Keep),
 		replica: pull.Replica{Node: pull.Node{Name: self.Name}, Ask: host.Ask, Pace: pull.NewPace(s.BytesPerSecond)},
 		running: map[topology.Shard]bool{}, trouble: map[topology.Shard]error{},
 	}
@@ -90,8 +94,7 @@ func (a *Agent) Run(ctx context.Context) {
 		for _, number := range held {
 			if !a.running[number] {
 				a.running[number] = true
-				s := &standby{Agent: a, source: pull.NewShard(number, func(context.Context, bool) []pull.Replica { return []pull.Replica{a.replica} })}
-				shards.Go(func() { s.run(ctx) })
+				shards.Go(func() { a.newStandby(number).run(ctx) })
 			}
 		}
 		a.mu.Unlock()
@@ -100,22 +103,26 @@ func (a *Agent) Run(ctx context.Context) {
 
 // Trouble says why the node's last attempt for some shard failed, unless that has been backed up since.
 func (a *Agent) Trouble() string {
+	held := a.host.Shards()
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	var all []string
-	for _, err := range a.trouble {
-		all = append(all, err.Error())
+	for _, shard := range held {
+		if err := a.trouble[shard]; err != nil {
+			all = append(all, err.Error())
+		}
 	}
 	if len(all) == 0 {
 		return ""
 	}
-	return slices.Min(all)
+	first, _, _ := strings.Cut(slices.Min(all), "\n")
+	return first
 }
 
-// Complete returns the latest date that any backup of a shard is known to have reached, or zero.
-func Complete(holds []stream.Held) (date stream.Date) {
+// Complete returns the date that a shard's scheduled backup is known to have reached, or zero. Without one, any other counts.
+func Complete(holds []stream.Held, scheduled bool) (date stream.Date) {
 	for _, h := range holds {
-		if strings.HasPrefix(h.Reader, ReaderPrefix) {
+		if h.Reader == scheduledReader || !scheduled && strings.HasPrefix(h.Reader, ReaderPrefix) {
 			date = max(date, h.Complete)
 		}
 	}
@@ -130,6 +137,14 @@ type standby struct {
 	// metGap says that its log did not reach back to the archive, and that no other replica has gone on since.
 	metGap    bool
 	witnessAt time.Time
+}
+
+func (a *Agent) newStandby(number topology.Shard) *standby {
+	return &standby{Agent: a, source: pull.NewShard(number, func(context.Context, bool) []pull.Replica { return []pull.Replica{a.replica} })}
+}
+
+func (s *standby) newFollower(a *archive.Archive) *follower {
+	return &follower{archive: a, source: s.source, every: s.Every, turns: s.turns, observer: s, hold: stream.Hold{Reader: scheduledReader, For: stream.MaxHoldTime}}
 }
 
 func (s *standby) note(err error) {
@@ -159,25 +174,37 @@ func (s *standby) other(r *stream.Response) (h stream.Held, found bool) {
 }
 
 func (s *standby) run(ctx context.Context) {
-	for quietSince, latest := time.Now(), stream.Date(0); ctx.Err() == nil; {
+	var restUntil, backoffUntil time.Time
+	quietSince, latest, backoff := time.Now(), stream.Date(0), restTime
+	work := func(takesBack bool) {
+		began := time.Now()
+		if err := s.follow(ctx, takesBack); !errors.Is(err, errGivesWay) && ctx.Err() == nil {
+			s.witnessAt, restUntil, latest = time.Time{}, time.Now().Add(restTime), max(latest, s.complete)
+			s.note(err)
+		}
+		if time.Since(began) > 2*restTime {
+			backoff = restTime
+		}
+		quietSince, backoffUntil, backoff = time.Now(), time.Now().Add(backoff), min(2*backoff, longestBackoff)
+	}
+	for ctx.Err() == nil {
 		r, err := s.source.Describe(ctx)
-		if err != nil || r.Leads {
+		if err != nil {
 			quietSince = time.Now()
 		} else if h, found := s.other(r); found {
 			if quietSince = time.Now().Add(-h.Age); h.Complete > latest {
 				latest, s.metGap = h.Complete, false
-				s.witness(ctx)
+				if s.witness(ctx); !r.Leads && s.isChosen(s.self.ID) && !s.isChosen(h.Via) && time.Now().After(backoffUntil) {
+					work(true)
+				}
 			}
+		} else if r.Leads || !time.Now().After(restUntil) {
+			quietSince = time.Now()
 		} else if wait := time.Until(quietSince.Add(silenceTime + s.rank()*rankTime)); wait > 0 {
 			sleep(ctx, wait)
 			continue
 		} else {
-			if err := s.follow(ctx); !errors.Is(err, errGivesWay) && ctx.Err() == nil {
-				s.witnessAt = time.Time{}
-				s.note(err)
-				sleep(ctx, restTime)
-			}
-			quietSince = time.Now()
+			work(false)
 		}
 		sleep(ctx, keepInterval)
 	}
@@ -189,7 +216,7 @@ func (s *standby) witness(ctx context.Context) {
 	if time.Now().Before(s.witnessAt) {
 		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, silenceTime)
+	ctx, cancel := context.WithTimeout(ctx, restTime)
 	defer cancel()
 	a, err := archive.Open(ctx, s.To, s.Key)
 	var g *archive.Generation
@@ -206,6 +233,19 @@ func (s *standby) witness(ctx context.Context) {
 	}
 }
 
+// isChosen reports whether a node has its replica in the region that is to do the work.
+func (s *standby) isChosen(id topology.NodeID) bool {
+	region := slices.Index(new(s.host.Origin()).AllRegions(), s.Region)
+	return region >= 0 && slices.Contains(s.host.Holders(s.source.Number, topology.Region(region)), id)
+}
+
+func (s *standby) losesTieTo(id topology.NodeID) bool {
+	if chosen := s.isChosen(id); chosen != s.isChosen(s.self.ID) {
+		return chosen
+	}
+	return id < s.self.ID
+}
+
 // rank puts the chosen region first, or else one that depends on the shard.
 func (s *standby) rank() time.Duration {
 	regions, shard := new(s.host.Origin()).AllRegions(), int(s.source.Number)
@@ -217,7 +257,9 @@ func (s *standby) rank() time.Duration {
 	return time.Duration((int(s.self.Region)-first+len(regions))%len(regions)*topology.CellSize + (member+shard/len(regions))%topology.CellSize)
 }
 
-func (s *standby) follow(ctx context.Context) error {
+// follow does the work, until it fails or gives way. A replica that takes the work back sends
+// no hold before it has stored something, so one that cannot do so never disturbs the other.
+func (s *standby) follow(ctx context.Context, takesBack bool) error {
 	ctx, cancel := context.WithCancel(ctx)
 	var pruning sync.WaitGroup
 	defer pruning.Wait()
@@ -230,14 +272,24 @@ func (s *standby) follow(ctx context.Context) error {
 	}
 	s.complete = 0
 	pruning.Go(func() {
-		prune(ctx, a, s.source.Number, s.Every, s.Keep, func(err error) { s.logger.Warn("cannot prune the backup", "error", err) })
+		s.pruner.run(ctx, a, s.source.Number, func(err error) { s.logger.Warn("cannot prune the backup", "error", err) })
 	})
-	f := &follower{archive: a, source: s.source, every: s.Every, turns: s.turns, observer: s, hold: stream.Hold{Reader: scheduledReader, For: stream.MaxHoldTime}}
+	f := s.newFollower(a)
+	if takesBack {
+		f.keptAt = time.Now().Add(2 * segmentTime)
+	}
 	return f.run(ctx)
 }
 
 func (s *standby) goal() stream.Date   { return 0 }
 func (s *standby) copied(int, float64) {}
+
+func (s *standby) origin(context.Context, int) archive.Origin { return s.host.Origin() }
+
+func (s *standby) damaged(cause error) {
+	s.complete = 0
+	s.note(fmt.Errorf("shard %d is being copied again, as %w", s.source.Number, cause))
+}
 
 func (s *standby) stored(g *archive.Generation) {
 	if s.complete != 0 && g.End.Date > s.complete {
@@ -266,7 +318,7 @@ func (s *standby) renewing(ctx context.Context) error {
 		return errGivesWay // its own status says what the replica waits for
 	}
 	h, found := s.other(r)
-	if r.Leads || found && (h.Complete > s.complete+tieTime || h.Complete >= s.complete-tieTime && h.Via < s.self.ID) {
+	if r.Leads || found && (h.Complete > s.complete+tieTime || h.Complete >= s.complete-tieTime && s.losesTieTo(h.Via)) {
 		return errGivesWay
 	}
 	return nil

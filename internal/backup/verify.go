@@ -14,7 +14,7 @@ import (
 	"github.com/homestead-db/homestead/internal/base/topology"
 )
 
-// Verify reads some generations to their ends, as a restore would. It goes on after damage, and reports all of it.
+// Verify reads some loaded generations to their ends, as a restore would. It goes on after damage, and reports all of it.
 func Verify(ctx context.Context, a *archive.Archive, generations []*archive.Generation, parallel int, log io.Writer) error {
 	var total int64
 	var moments []*archive.Moment
@@ -34,8 +34,16 @@ func Verify(ctx context.Context, a *archive.Archive, generations []*archive.Gene
 	for i, m := range moments {
 		group.Go(func() error {
 			m.Advanced = meter.Add
-			err := m.Each(ctx, generations[i].Shard, func(*archive.Partition) error { return nil })
-			if !errors.Is(err, archive.ErrDamaged) {
+			g, err := generations[i], error(nil)
+			if g.Covers(g.From) {
+				err = m.Each(ctx, g.Shard, func(*archive.Partition) error { return nil })
+			}
+			if err == nil || errors.Is(err, archive.ErrDamaged) {
+				err = errors.Join(g.Damage, err)
+			}
+			if errors.Is(err, archive.ErrGone) {
+				return nil
+			} else if !errors.Is(err, archive.ErrDamaged) {
 				return err
 			}
 			mu.Lock()

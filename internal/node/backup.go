@@ -49,7 +49,7 @@ type streams struct{ *node }
 
 func (s streams) Origin() archive.Origin {
 	cluster := s.config.Cluster
-	o := archive.Origin{Cluster: cluster.ID, Regions: cluster.Founded(), Added: cluster.Regions[len(cluster.Founded()):], Shards: cluster.Shards}
+	o := archive.Origin{Cluster: cluster.ID, Regions: cluster.Founded(), Added: cluster.Regions[len(cluster.Founded()):], Shards: cluster.Shards, Format: s.host.Format()}
 	if id := s.host.Founding().ID(); id != 0 {
 		o.Founding = id.String()
 	}
@@ -120,7 +120,7 @@ func (s streams) serve(ctx context.Context, founding, request []byte) ([]byte, e
 // layout carries out HS.ADMIN REPLICAS.
 func (s streams) layout() ([]byte, error) {
 	cluster := s.config.Cluster
-	l := pull.Layout{Origin: s.Origin(), Format: s.host.Format(), Date: backend(s).Time(), Replicas: make([][]int, cluster.Shards)}
+	l := pull.Layout{Origin: s.Origin(), Date: backend(s).Time(), Replicas: make([][]int, cluster.Shards)}
 	indexes := map[topology.NodeID]int{}
 	for _, region := range cluster.ByDistance(s.self.Region) {
 		if !s.host.Directory().Membership().Holders().Has(region) {
@@ -142,12 +142,12 @@ func (s streams) layout() ([]byte, error) {
 // backupStatus is nil if the node knows of no backup that follows the cluster. It runs on the host's goroutine.
 func (n *node) backupStatus() *status.Backup {
 	b, known := &status.Backup{Complete: map[topology.Shard]time.Time{}}, n.backups.agent != nil
-	if known {
+	if b.Scheduled = known; known {
 		b.Trouble = n.backups.agent.Trouble()
 	}
 	now := backend{n}.Time()
 	for _, c := range n.host.Cells() {
-		if date := backup.Complete(c.Stream().Holds()); date != 0 && !c.Group().Retired() {
+		if date := backup.Complete(c.Stream().Holds(), b.Scheduled); date != 0 && !c.Group().Retired() {
 			b.Complete[c.Shard()], b.AgeSeconds, known = date.Time(), max(b.AgeSeconds, now.Sub(date.Time()).Seconds()), true
 		} else if !c.Group().Retired() {
 			b.AgeSeconds = max(b.AgeSeconds, time.Since(n.backups.startAt).Seconds())

@@ -3,13 +3,14 @@
 // Each shard has generations. A generation is one copy of the shard, and the log of the
 // entries after that. It can be read as of any date from its copy's to its log's end.
 //
-//	backup.json                      which cluster it is of; the only object in plain text
-//	shards/N/DATE-ID/parts/N         runs of the copy, each sorted by partition
-//	shards/N/DATE-ID/index           where in those each partition is
-//	shards/N/DATE-ID/copy            the copy's cursor; a generation counts once this exists
-//	shards/N/DATE-ID/log/FROM-TO-END a segment of the log
-//	shards/N/DATE-ID/head            a recent end of the log
-//	shards/N/DATE-ID/erased/NAME     the tombstones of erased users that have been met
+//	backup.json                    which cluster it is of; the only object in plain text
+//	shards/N/DATE-ID/parts/N       runs of the copy, each sorted by partition
+//	shards/N/DATE-ID/index         where in those each partition is
+//	shards/N/DATE-ID/copy          the copy's cursor; a generation counts once this exists
+//	shards/N/DATE-ID/log/NAME      a segment of the log, whose name says which entries it has
+//	shards/N/DATE-ID/head          the end of the log, as its last writer knew it
+//	shards/N/DATE-ID/erased/NAME   the tombstones of erased users in the copy, or in a segment
+//	receipts/N/DATE-ID/END         an end that a writer has reported; the generation must reach it
 //
 // Two writers of one generation do no harm. Every replica has the same entries, so their segments
 // only overlap. Hence an archive needs no lock, and nothing of a bucket but whole objects.
@@ -30,6 +31,13 @@ import (
 
 const rootName = "backup.json"
 
+// An archive is written in its cluster's format, so the previous release reads it until an upgrade is finished.
+const (
+	firstFormat wire.Version = 6
+	// receiptsFormat brought those, and names that say what a segment has.
+	receiptsFormat wire.Version = 7
+)
+
 // ErrDamaged is wrapped by the errors that say that an object is missing, cut short or changed.
 var ErrDamaged = errors.New("the backup is damaged")
 
@@ -49,6 +57,8 @@ type Origin struct {
 	Shards   int      `json:"shards"`
 	// Added are the regions after the founding ones. They only name homes, and are no part of the cluster's identity.
 	Added []string `json:"added_regions,omitempty"`
+	// Format is the one that the cluster writes in, and no part of its identity either.
+	Format wire.Version `json:"format"`
 }
 
 // AllRegions lists them by number.
@@ -73,7 +83,6 @@ func (o *Origin) AllShards() (all []topology.Shard) {
 }
 
 type root struct {
-	Format wire.Version `json:"format"`
 	Origin
 	Encrypted bool `json:"encrypted"`
 	// Seal is the origin again, sealed. It tells a wrong key from damage.
@@ -118,7 +127,9 @@ func Open(ctx context.Context, b bucket.Bucket, key []byte) (*Archive, error) {
 // newArchive binds all objects to the origin, so none can pass for another backup's.
 func newArchive(b bucket.Bucket, key []byte, origin Origin) *Archive {
 	salt := fmt.Appendf(nil, "%q %q %q %d", origin.Cluster, origin.Founding, origin.Regions, origin.Shards)
-	return &Archive{origin, key != nil, objects{b, key, salt}}
+	a := &Archive{origin, key != nil, objects{bucket: b, key: key, salt: salt}}
+	a.format.Raise(origin.Format)
+	return a
 }
 
 // Create opens a cluster's archive, and starts one if the bucket has none.
@@ -132,16 +143,21 @@ func Create(ctx context.Context, b bucket.Bucket, key []byte, origin Origin) (*A
 	if err == nil && !a.Same(&origin) {
 		return nil, Mismatch(fmt.Sprintf("that URL has the backups of another cluster (%.64q, founding %.64q), so give this one a URL of its own", a.Cluster, a.Founding))
 	}
-	if err == nil && len(origin.Added) > len(a.Added) {
+	if err != nil || len(origin.Added) <= len(a.Added) && origin.Format <= a.Format {
+		return a, err
+	} else if len(origin.Added) > len(a.Added) {
 		a.Added = origin.Added
-		err = a.putRoot(ctx)
 	}
-	return a, err
+	a.format.Raise(origin.Format)
+	return a, a.putRoot(ctx)
 }
 
-// Renew is Create again, for a writer whose bucket may have been emptied or exchanged since.
-func (a *Archive) Renew(ctx context.Context) error {
-	_, err := Create(ctx, a.bucket, a.key, a.Origin)
+// Renew is Create again, for a writer whose cluster may have changed since, or whose bucket have been emptied or exchanged.
+func (a *Archive) Renew(ctx context.Context, origin Origin) error {
+	renewed, err := Create(ctx, a.bucket, a.key, origin)
+	if err == nil {
+		a.format.Raise(renewed.Format)
+	}
 	return err
 }
 
@@ -159,7 +175,8 @@ func start(ctx context.Context, a *Archive) error {
 }
 
 func (a *Archive) putRoot(ctx context.Context) error {
-	text, err := json.MarshalIndent(root{wire.Newest, a.Origin, a.Encrypted, a.seal(nil, rootName, 0, nil)}, "", "  ")
+	a.Format = a.version()
+	text, err := json.MarshalIndent(root{a.Origin, a.Encrypted, a.seal(nil, rootName, 0, nil)}, "", "  ")
 	if err != nil {
 		return err
 	}

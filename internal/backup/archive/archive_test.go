@@ -17,6 +17,7 @@ import (
 
 	"github.com/homestead-db/homestead/internal/base/partition"
 	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/core/lane"
 	"github.com/homestead-db/homestead/internal/core/stream"
 	"github.com/homestead-db/homestead/internal/redis/command"
@@ -25,7 +26,11 @@ import (
 	"github.com/homestead-db/homestead/internal/storage/store"
 )
 
-var origin = Origin{Cluster: "test", Founding: "1", Regions: []string{"a", "b"}, Shards: 1}
+var origin = originIn(wire.Newest)
+
+func originIn(format wire.Version) Origin {
+	return Origin{Cluster: "test", Founding: "1", Regions: []string{"a", "b"}, Shards: 1, Format: format}
+}
 
 // A shard runs real commands, and keeps their entries.
 type shard struct {
@@ -196,7 +201,7 @@ func TestAReadingStaysAsItWasWhileTheLogGrows(t *testing.T) {
 		s.write(0, "", "SET", "early", 1)
 		s.flush(g)
 		first, want := must(s.archive.At(t.Context(), date, nil)), s.content()
-		reading := must(first.Reading(t.Context(), 0))
+		reading := first.Reading(0)
 		s.write(0, "", "DEL", "early").Date = first.Date // it was under way then
 		s.flush(g)
 		s.copy()
@@ -361,7 +366,10 @@ func TestAnyDamageIsFound(t *testing.T) {
 				t.Errorf("%s in %s was not found", kind, path)
 			}
 		}
-		if s.check(os.Remove(path)); readAll() == nil {
+		if s.check(os.Remove(path)); strings.Contains(path, receiptsFolder) { // which only names others
+			s.check(readAll())
+			s.expect(Latest, s.content())
+		} else if readAll() == nil {
 			t.Errorf("the loss of %s was not found", path)
 		}
 		other = data
@@ -373,11 +381,11 @@ func TestAnyDamageIsFound(t *testing.T) {
 func TestADamagedGenerationHidesNoOtherAndIsPrunedInItsTurn(t *testing.T) {
 	s := newShard(t, nil)
 	damaged := s.copy()
-	s.check(os.WriteFile(filepath.Join(s.dir, damaged.folder, headName), nil, 0o600))
+	s.check(os.WriteFile(filepath.Join(s.dir, damaged.folder, copyName), nil, 0o600))
 	s.write(0, "", "SET", "k", 1)
 	sound := s.copy()
-	if catalog, err := s.archive.Catalog(t.Context()); !errors.Is(err, ErrDamaged) || !slices.Equal(catalog.Spans(), []Span{{sound.From, sound.From}}) {
-		t.Errorf("the catalog has %v (%v)", catalog.Spans(), err)
+	if catalog := must(s.archive.Catalog(t.Context())); !errors.Is(catalog.Damage(), ErrDamaged) || !slices.Equal(catalog.Spans(), []Span{{sound.From, sound.From}}) {
+		t.Errorf("the catalog has %v (%v)", catalog.Spans(), catalog.Damage())
 	}
 	for want, cutoff := range []stream.Date{sound.From - 1, sound.From} {
 		if pruned, err := s.archive.Prune(t.Context(), 0, cutoff, false); err != nil || len(pruned) != want {

@@ -1,18 +1,13 @@
 package archive
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
-	"time"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/stream"
 )
-
-// abandonedAfter is the age at which an unfinished generation is taken to have lost its writer.
-const abandonedAfter = stream.Date(24 * time.Hour)
 
 // A Span is the dates from one to another, with both.
 type Span struct{ From, To stream.Date }
@@ -20,23 +15,46 @@ type Span struct{ From, To stream.Date }
 // A Catalog has each shard's finished generations, from the oldest.
 type Catalog [][]*Generation
 
-// Catalog loads every generation. If its error is ErrDamaged, it still has all that could be loaded.
+// Catalog loads every generation, damaged ones too.
 func (a *Archive) Catalog(ctx context.Context) (Catalog, error) {
-	c, damage := make(Catalog, a.Shards), make([]error, a.Shards)
-	err := inParallel(ctx, a.Shards, func(ctx context.Context, shard int) error {
-		all, err := a.Generations(ctx, topology.Shard(shard))
-		for _, g := range all {
-			if err := g.Load(ctx); errors.Is(err, ErrDamaged) {
-				damage[shard] = errors.Join(damage[shard], err)
-			} else if err != nil {
+	c := make(Catalog, a.Shards)
+	return c, inParallel(ctx, a.Shards, func(ctx context.Context, shard int) error {
+		all, err := a.skimmed(ctx, topology.Shard(shard))
+		for _, g := range finished(all) {
+			if err := g.Load(ctx); err != nil {
 				return err
-			} else if g.Finished {
-				c[shard] = append(c[shard], g)
 			}
 		}
+		c[shard] = finished(all)
 		return err
 	})
-	return c, cmp.Or(err, errors.Join(damage...))
+}
+
+// Damage names what the generations lack.
+func (c Catalog) Damage() (damage error) {
+	for _, g := range slices.Concat(c...) {
+		damage = errors.Join(damage, g.Damage)
+	}
+	return damage
+}
+
+// skimmed returns all of a shard's generations, from the oldest.
+func (a *Archive) skimmed(ctx context.Context, shard topology.Shard) ([]*Generation, error) {
+	all, err := a.Generations(ctx, shard)
+	if err == nil {
+		err = inParallel(ctx, len(all), func(ctx context.Context, i int) error { return all[i].skim(ctx) })
+	}
+	if last := len(all) - 1; err == nil && last >= 0 && !all[last].Finished && a.version() < receiptsFormat {
+		err = all[last].presumeFinished(ctx, all[:last])
+	}
+	if err != nil {
+		return nil, err
+	}
+	return all, nil
+}
+
+func finished(all []*Generation) []*Generation {
+	return slices.DeleteFunc(slices.Clone(all), func(g *Generation) bool { return !g.Finished })
 }
 
 // Spans returns the dates that every shard can be read as of, in order.
@@ -45,7 +63,9 @@ func (c Catalog) Spans() []Span {
 	for _, generations := range c {
 		var own, both []Span
 		for _, g := range generations {
-			if n := len(own); n > 0 && g.From <= own[n-1].To {
+			if !g.Covers(g.From) {
+				continue
+			} else if n := len(own); n > 0 && g.From <= own[n-1].To {
 				own[n-1].To = max(own[n-1].To, g.End.Date)
 			} else {
 				own = append(own, Span{g.From, g.End.Date})
@@ -63,65 +83,50 @@ func (c Catalog) Spans() []Span {
 	return common
 }
 
+// Latest returns the last of those dates, or zero.
+func (c Catalog) Latest() stream.Date {
+	if spans := c.Spans(); len(spans) > 0 {
+		return spans[len(spans)-1].To
+	}
+	return 0
+}
+
 // covering returns a shard's last generation that can be read as of a date, or nil.
 func (a *Archive) covering(ctx context.Context, shard topology.Shard, date stream.Date) (*Generation, error) {
-	for notAfter := date; ; {
-		g, err := a.Newest(ctx, shard, notAfter)
-		if g == nil || g.Covers(date) {
-			return g, err
-		}
-		notAfter = g.From - 1
-	}
-}
-
-// furthest returns the generation of a shard that ends last, or nil. That is the newest, unless a
-// second writer has gone on with the one before.
-func (a *Archive) furthest(ctx context.Context, shard topology.Shard) (*Generation, error) {
-	newest, err := a.Newest(ctx, shard, Forever)
-	if newest == nil {
-		return nil, err
-	}
-	before, err := a.Newest(ctx, shard, newest.From-1)
-	if before != nil && before.End.Date > newest.End.Date {
-		return before, nil
-	} else if errors.Is(err, ErrDamaged) { // the newest does without it
-		err = nil
-	}
-	return newest, err
-}
-
-// Prune deletes those of a shard's generations that no date from the cutoff on needs, but never
-// the newest. It returns them. If dry is set, that is all that it does.
-func (a *Archive) Prune(ctx context.Context, shard topology.Shard, cutoff stream.Date, dry bool) (pruned []*Generation, _ error) {
-	newest, err := a.Newest(ctx, shard, Forever)
-	if newest == nil {
-		return nil, err
-	}
 	all, err := a.Generations(ctx, shard)
-	if err != nil {
+	for i := len(all) - 1; i >= 0 && err == nil; i-- {
+		if g := all[i]; g.From > date {
+			continue
+		} else if err = g.skim(ctx); err != nil || !g.hasCopy {
+			continue
+		} else if err = g.Load(ctx); err == nil && g.Covers(date) {
+			return g, nil
+		}
+	}
+	return nil, err
+}
+
+// furthest returns the finished generation that claims to end last, or nil. That is the
+// newest, unless a second writer has gone on with an earlier one.
+func furthest(all []*Generation) (best *Generation) {
+	for _, g := range slices.Backward(finished(all)) {
+		if best == nil && g.endUnknown {
+			return g
+		} else if best == nil || best.claimed.Date < g.claimed.Date {
+			best = g
+		}
+	}
+	return best
+}
+
+// last returns the generation that has a shard's last writes, or nil if it has none or they cannot be read.
+func (a *Archive) last(ctx context.Context, shard topology.Shard) (*Generation, error) {
+	all, err := a.skimmed(ctx, shard)
+	g := furthest(all)
+	if g == nil {
+		return nil, err
+	} else if err := g.Load(ctx); err != nil || g.short() || g.endUnknown || !g.Finished {
 		return nil, err
 	}
-	next := newest // the first sound one after g
-	for _, g := range slices.Backward(slices.DeleteFunc(all, func(g *Generation) bool { return g.From >= newest.From })) {
-		switch err := g.Load(ctx); {
-		case errors.Is(err, ErrDamaged): // its end is unknown, so it stays until the next has all the dates that are kept
-			if next.From > cutoff {
-				continue
-			}
-		case err != nil:
-			return pruned, err
-		case g.Finished:
-			if next = g; g.End.Date >= cutoff {
-				continue
-			}
-		case g.From >= min(cutoff, newest.End.Date-abandonedAfter):
-			continue
-		}
-		if pruned = append(pruned, g); !dry {
-			if err := g.Delete(ctx); err != nil {
-				return pruned, err
-			}
-		}
-	}
-	return pruned, nil
+	return g, nil
 }

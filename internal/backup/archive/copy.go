@@ -105,6 +105,9 @@ func (w *CopyWriter) Close(ctx context.Context) (bytes int64, err error) {
 	if err := errors.Join(w.flush(ctx), w.Wait(), w.tombstones.save(ctx, g, copyName)); err != nil {
 		return 0, err
 	}
+	if g.Copy.Erasures = noErasures; len(w.tombstones) > 0 {
+		g.Copy.Erasures = someErasures
+	}
 	sorters.Put(w.filling)
 	sorters.Put(w.spare)
 	w.filling, w.spare = nil, nil
@@ -122,6 +125,8 @@ func (g *Generation) Finish(ctx context.Context, copyBytes int64) error {
 	if err == nil {
 		_, err = g.archive.save(ctx, g.folder+copyName, &g.Copy)
 	}
-	g.Finished = err == nil
-	return err
+	if g.Finished = err == nil; err != nil {
+		return err
+	}
+	return g.StoreReceipt(ctx)
 }

@@ -2,6 +2,8 @@ package archive
 
 import (
 	"context"
+	"errors"
+	"fmt"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/base/wire"
@@ -49,31 +51,29 @@ type erasure struct {
 	tombstone store.Write
 }
 
-// erasures returns all that a shard is known to have had since a generation began, by partition.
-func (a *Archive) erasures(ctx context.Context, shard topology.Shard, since *Generation) (map[string]erasure, error) {
-	generations, err := a.Generations(ctx, shard)
+// erasures returns all that a shard is known to have had, by partition. Any generation may
+// have the last, as a second writer can go on with an old one.
+func (m *Moment) erasures(ctx context.Context, shard topology.Shard) (map[string]erasure, error) {
+	generations, err := m.skimmed(ctx, shard)
 	if err != nil {
 		return nil, err
 	}
-	var names []string
-	for _, g := range generations {
-		if g.From < since.From {
-			continue
+	lists, last := make([]tombstones, len(generations)), furthest(generations)
+	if err := inParallel(ctx, len(generations), func(ctx context.Context, i int) error {
+		g, read := generations[i], m.generations[shard]
+		// Tombstones stay for good, so the others' lists only matter if the cluster has since given up some data.
+		if g != last && g.folder != read.folder {
+			_, err := g.readLists(ctx, &lists[i])
+			return err
 		}
-		found, err := a.bucket.List(ctx, g.folder+erasedFolder, "")
-		if err != nil {
-			return nil, err
-		}
-		for _, o := range found {
-			if o.Name[0] != '.' { // a file that is being written
-				names = append(names, g.folder+erasedFolder+o.Name)
-			}
-		}
-	}
-	lists := make([]tombstones, len(names))
-	if err := inParallel(ctx, len(names), func(ctx context.Context, i int) error { return a.load(ctx, names[i], &lists[i]) }); err != nil {
+		return g.findTombstones(ctx, &lists[i], g.folder != read.folder, m.chosenRanks())
+	}); err != nil {
 		return nil, err
 	}
+	return lastErasures(lists...), nil
+}
+
+func lastErasures(lists ...tombstones) map[string]erasure {
 	all := map[string]erasure{}
 	for _, list := range lists {
 		for w := range store.Writes(list) {
@@ -82,7 +82,88 @@ func (a *Archive) erasures(ctx context.Context, shard topology.Shard, since *Gen
 			}
 		}
 	}
-	return all, nil
+	return all
+}
+
+// readLists adds the tombstones of the lists that are sound, and returns their names.
+func (g *Generation) readLists(ctx context.Context, t *tombstones) (sound map[string]bool, _ error) {
+	names, err := g.archive.names(ctx, g.folder+erasedFolder)
+	if err != nil {
+		return nil, err
+	}
+	lists := make([]tombstones, len(names))
+	err = inParallel(ctx, len(names), func(ctx context.Context, i int) error {
+		if err := g.archive.load(ctx, g.folder+erasedFolder+names[i], &lists[i]); !errors.Is(err, ErrDamaged) {
+			return err
+		}
+		return nil
+	})
+	sound = map[string]bool{}
+	for i, list := range lists {
+		*t, sound[names[i]] = append(*t, list...), len(list) > 0
+	}
+	return sound, err
+}
+
+// findTombstones adds those of the log, and perhaps of the copy. Where a list is damaged, it reads what that was made from.
+func (g *Generation) findTombstones(ctx context.Context, t *tombstones, withCopy bool, ranks []rank) error {
+	if err := g.Load(ctx); err != nil {
+		return err
+	}
+	sound, err := g.readLists(ctx, t)
+	if err != nil {
+		return err
+	}
+	unlisted := g.unlisted
+	for name, ok := range sound {
+		if !ok && name != copyName {
+			unlisted = append(unlisted, segmentName{name: name})
+		}
+	}
+	for _, fetched := range g.fetch(ctx, unlisted) {
+		s, err := fetched()
+		if err != nil {
+			return err
+		}
+		*t = append(*t, s.tombstones()...)
+	}
+	if !withCopy || sound[copyName] || g.Copy.Erasures == noErasures || g.Copy.Erasures != someErasures && !g.hasCopy {
+		return nil
+	}
+	var parts index
+	if err := g.archive.load(ctx, g.folder+indexName, &parts); err != nil {
+		return err
+	}
+	copied := merge{advanced: func(int64) {}}
+	for _, part := range parts {
+		copied.add(&g.archive.objects, part, ranks)
+	}
+	return copied.each(ctx, func(i *item, _ bool) error {
+		t.gather(i.effects)
+		return nil
+	})
+}
+
+// auditLists names a list that cannot be read.
+func (g *Generation) auditLists(ctx context.Context) (map[string]erasure, error) {
+	var t tombstones
+	sound, err := g.readLists(ctx, &t)
+	for name, ok := range sound {
+		if !ok && err == nil {
+			err = fmt.Errorf("%w: %s%s%s is cut short, or has been changed", ErrDamaged, g.folder, erasedFolder, name)
+		}
+	}
+	return lastErasures(t), err
+}
+
+// Erasures returns when each of a shard's partitions was last erased, as far as the archive knows now.
+func (m *Moment) Erasures(ctx context.Context, shard topology.Shard) (atMillis map[string]int64, _ error) {
+	all, err := m.erasures(ctx, shard)
+	atMillis = map[string]int64{}
+	for name, e := range all {
+		atMillis[name] = e.atMillis
+	}
+	return atMillis, err
 }
 
 // without returns a partition's effects as they are, if those have its last erasure behind them. If not, all

@@ -3,7 +3,6 @@ package archive
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -18,13 +17,14 @@ import (
 )
 
 const (
-	shardsFolder = "shards/"
-	partsFolder  = "parts/"
-	logFolder    = "log/"
-	erasedFolder = "erased/"
-	indexName    = "index"
-	copyName     = "copy"
-	headName     = "head"
+	shardsFolder   = "shards/"
+	receiptsFolder = "receipts/"
+	partsFolder    = "parts/"
+	logFolder      = "log/"
+	erasedFolder   = "erased/"
+	indexName      = "index"
+	copyName       = "copy"
+	headName       = "head"
 
 	// generationDate begins a generation's name, and sorts as dates do.
 	generationDate = "20060102T150405.000000000Z"
@@ -40,13 +40,15 @@ type Generation struct {
 
 	// The rest is set by Load.
 
-	// Finished says that the copy is whole. Otherwise the generation is of no use, and has no End.
-	Finished bool
-	Copy     Copy
-	End      End
+	Copy Copy
+	// End is how far it can be read.
+	End End
+	findings
 
-	// fixed says that End.Cursor is where a Reading stops, whatever has been stored since.
-	fixed bool
+	// presumed says that it counts as finished without a receipt.
+	presumed bool
+	// extents, unless nil, keeps those of the segments that Load had to read.
+	extents map[segmentName]extent
 }
 
 // A Copy describes a generation's.
@@ -54,13 +56,19 @@ type Copy struct {
 	Cursor stream.Cursor
 	// Bytes is its size in the bucket.
 	Bytes int64
+	// Erasures says whether it has a list of those. In format 6 it is zero, for unknown.
+	Erasures uint8
 }
+
+const noErasures, someErasures = 1, 2
 
 // Code implements wire.Value.
 func (x *Copy) Code(c *wire.Codec) {
 	c.Stamp()
 	x.Cursor.Code(c)
-	wire.Int(c, &x.Bytes)
+	if wire.Int(c, &x.Bytes); c.Since(receiptsFormat) {
+		wire.Int(c, &x.Erasures)
+	}
 }
 
 // An End is how far a log goes: every write that was confirmed before its date is within its cursor.
@@ -70,6 +78,10 @@ type End stream.Watermark
 func (e *End) Code(c *wire.Codec) {
 	c.Stamp()
 	(*stream.Watermark)(e).Code(c)
+}
+
+func (e *End) before(other *End) bool {
+	return cmp.Or(cmp.Compare(e.Date, other.Date), cmp.Compare(e.Cursor.Count(), other.Cursor.Count())) < 0
 }
 
 // index lists a copy's parts.
@@ -88,12 +100,23 @@ func (a *Archive) NewGeneration(shard topology.Shard, date stream.Date, cursor s
 	return &Generation{archive: a, Shard: shard, folder: folder, From: date, Copy: Copy{Cursor: cursor}, End: End{Cursor: cursor}}
 }
 
+// receiptsOf returns the folder that has the receipts of a shard's or a generation's. It lies apart, so as to outlast that one.
+func receiptsOf(folder string) string {
+	return receiptsFolder + strings.TrimPrefix(folder, shardsFolder)
+}
+
+func (g *Generation) receipts() string { return receiptsOf(g.folder) }
+
 // Generations lists a shard's from the oldest, without loading them.
 func (a *Archive) Generations(ctx context.Context, shard topology.Shard) (all []*Generation, _ error) {
-	found, err := a.bucket.List(ctx, shardFolder(shard), "")
-	for _, o := range found {
-		if from, ok := dateIn(o.Name); ok {
-			all = append(all, &Generation{archive: a, Shard: shard, folder: shardFolder(shard) + o.Name, From: from})
+	named, err := a.names(ctx, receiptsOf(shardFolder(shard)))
+	if err != nil {
+		return nil, err
+	}
+	found, err := a.names(ctx, shardFolder(shard))
+	for _, name := range slices.Compact(slices.Sorted(slices.Values(append(named, found...)))) {
+		if from, ok := dateIn(name); ok {
+			all = append(all, &Generation{archive: a, Shard: shard, folder: shardFolder(shard) + name, From: from})
 		}
 	}
 	return all, err
@@ -107,11 +130,12 @@ func dateIn(name string) (_ stream.Date, ok bool) {
 }
 
 // Newest returns a shard's last finished generation that begins no later than a date, or nil.
+// It is for a writer, which goes on from the End that the head claims, and leaves the rest to a Checker.
 func (a *Archive) Newest(ctx context.Context, shard topology.Shard, notAfter stream.Date) (*Generation, error) {
 	all, err := a.Generations(ctx, shard)
 	for i := len(all) - 1; i >= 0 && err == nil; i-- {
 		if g := all[i]; g.From <= notAfter {
-			if err = g.Load(ctx); err == nil && g.Finished {
+			if err = g.skim(ctx); err == nil && g.Finished {
 				return g, nil
 			}
 		}
@@ -119,46 +143,24 @@ func (a *Archive) Newest(ctx context.Context, shard topology.Shard, notAfter str
 	return nil, err
 }
 
-// Load finds out whether the generation is finished, and how far it goes.
-func (g *Generation) Load(ctx context.Context) error {
-	err := g.archive.load(ctx, g.folder+copyName, &g.Copy)
-	if g.Finished = err == nil; errors.Is(err, bucket.ErrNotFound) {
-		return nil
-	} else if err != nil {
-		return err
-	} else if err = g.archive.load(ctx, g.folder+headName, &g.End); err != nil {
-		return err
-	}
-	later, err := g.segments(ctx, fmt.Sprintf("%016x", g.End.Cursor.Count()))
-	if err != nil || len(later) == 0 {
-		return err
-	}
-	best := slices.MaxFunc(later, func(a, b segmentName) int { return cmp.Or(cmp.Compare(a.date, b.date), cmp.Compare(a.to, b.to)) })
-	if best.date < g.End.Date {
-		return nil
-	}
-	var last segment
-	err = g.archive.load(ctx, g.folder+logFolder+best.String(), &last)
-	g.End = last.End
-	return err
-}
-
-// Check returns an error if a finished generation has gone from the bucket, or the archive's own record has.
-func (g *Generation) Check(ctx context.Context) error {
-	if _, err := Open(ctx, g.archive.bucket, g.archive.key); err != nil {
-		return err
-	}
-	return g.archive.load(ctx, g.folder+copyName, new(Copy))
-}
-
 // Covers reports whether a generation that is loaded can be read as of a date.
 func (g *Generation) Covers(date stream.Date) bool {
 	return g.Finished && g.From <= date && date <= g.End.Date
 }
 
-// Delete removes the generation. One that is half removed is not finished.
+// StoreReceipt records that a finished generation has reached its End. No other writer replaces that, as one may the head.
+func (g *Generation) StoreReceipt(ctx context.Context) (err error) {
+	if g.archive.version() >= receiptsFormat {
+		_, err = g.archive.save(ctx, fmt.Sprintf("%s%016x-%016x", g.receipts(), int64(g.End.Date), g.End.Cursor.Count()), &g.End)
+	}
+	return err
+}
+
+// Delete removes the generation. One that is half removed is whole, or else not finished.
 func (g *Generation) Delete(ctx context.Context) error {
-	if err := g.archive.bucket.Delete(ctx, g.folder+copyName); err != nil {
+	if err := bucket.DeleteAll(ctx, g.archive.bucket, g.receipts()); err != nil {
+		return err
+	} else if err := g.archive.bucket.Delete(ctx, g.folder+copyName); err != nil {
 		return err
 	}
 	return bucket.DeleteAll(ctx, g.archive.bucket, g.folder)

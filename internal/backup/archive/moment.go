@@ -56,10 +56,10 @@ func (a *Archive) At(ctx context.Context, date stream.Date, names [][]byte) (*Mo
 	shards := m.ShardsRead()
 	found := make([]*Generation, len(shards))
 	err := inParallel(ctx, len(shards), func(ctx context.Context, i int) (err error) {
-		if date >= 0 {
-			found[i], err = a.covering(ctx, shards[i], date)
+		if date < 0 {
+			found[i], err = a.last(ctx, shards[i])
 		} else {
-			found[i], err = a.furthest(ctx, shards[i])
+			found[i], err = a.covering(ctx, shards[i], date)
 		}
 		return err
 	})
@@ -71,17 +71,28 @@ func (a *Archive) At(ctx context.Context, date stream.Date, names [][]byte) (*Mo
 	if date < 0 {
 		m.Date = Forever
 	}
-	for i, g := range found {
-		m.generations[shards[i]], m.Date = g, min(m.Date, g.End.Date)
+	for _, g := range found {
+		m.Date = min(m.Date, g.End.Date)
 	}
 	if date != Latest || !slices.ContainsFunc(found, func(g *Generation) bool { return !g.Covers(m.Date) }) {
-		return m, nil
+		err := inParallel(ctx, len(shards), func(ctx context.Context, i int) (err error) {
+			found[i], err = found[i].until(ctx, m.cut())
+			return err
+		})
+		for i, g := range found {
+			m.generations[shards[i]] = g
+		}
+		return m, err
 	}
 	catalog, err := a.Catalog(ctx) // some shards have newer copies, which the others have yet to reach
-	if spans := catalog.Spans(); err == nil && len(spans) > 0 {
-		return a.At(ctx, spans[len(spans)-1].To, names)
+	if err != nil {
+		return nil, err
+	} else if latest := catalog.Latest(); latest >= m.Date || latest > 0 && catalog.Damage() == nil {
+		return a.At(ctx, latest, names)
+	} else if latest > 0 {
+		return nil, a.explainLack(ctx, shards[0], date)
 	}
-	return nil, errors.Join(err, errors.New(`the shards' backups have no moment in common: finish the backup, or take each shard's last with "--at end"`))
+	return nil, errors.Join(catalog.Damage(), errors.New(`the shards' backups have no moment in common: finish the backup, or take each shard's last with "--at end"`))
 }
 
 func (a *Archive) explainLack(ctx context.Context, shard topology.Shard, date stream.Date) error {
@@ -95,7 +106,11 @@ func (a *Archive) explainLack(ctx context.Context, shard topology.Shard, date st
 	for _, s := range catalog.Spans() {
 		spans = append(spans, s.String())
 	}
-	return fmt.Errorf("the backup does not have %s; it has [%s]", FormatDate(date), strings.Join(spans[max(0, len(spans)-10):], ", "))
+	lacking := FormatDate(date)
+	if date < 0 {
+		lacking = "its last writes, so choose a moment with --at"
+	}
+	return errors.Join(catalog.Damage(), fmt.Errorf("the backup does not have %s; it has [%s]", lacking, strings.Join(spans[max(0, len(spans)-10):], ", ")))
 }
 
 // FormatDate writes a date as an operator would give it.
@@ -127,7 +142,7 @@ func (m *Moment) Bytes(ctx context.Context, shards []topology.Shard) (total int6
 	sizes := make([]int64, len(shards))
 	err := inParallel(ctx, len(shards), func(ctx context.Context, i int) error {
 		g := m.generations[shards[i]]
-		names, err := g.segmentsUntil(ctx, m.cut())
+		names, err := g.segmentsToEnd(ctx)
 		sizes[i] = g.Copy.Bytes
 		for _, s := range names {
 			sizes[i] += s.bytes
@@ -142,21 +157,16 @@ func (m *Moment) Bytes(ctx context.Context, shards []topology.Shard) (total int6
 
 // Reading names exactly what the moment has of a shard. A date does not: a write that was under way
 // at that date may reach the log later, and so may a newer copy.
-func (m *Moment) Reading(ctx context.Context, shard topology.Shard) (string, error) {
+func (m *Moment) Reading(shard topology.Shard) string {
 	g := m.generations[shard]
-	last := segment{End: g.End}
-	names, err := g.segmentsUntil(ctx, m.cut())
-	if n := len(names); err == nil && n > 0 && names[n-1].date > m.cut() {
-		err = m.load(ctx, g.folder+logFolder+names[n-1].String(), &last)
-	}
-	return fmt.Sprintf(readingLayout, g.folder, wire.Newest.Append(nil, &last.End)), err
+	return fmt.Sprintf(readingLayout, g.folder, firstFormat.Append(nil, &g.End))
 }
 
 const readingLayout = "%s %x"
 
 // Fixed returns the moment of one shard as a Reading of it was, which may be of an earlier run.
 func (m *Moment) Fixed(ctx context.Context, shard topology.Shard, reading string) (*Moment, error) {
-	g := &Generation{archive: m.Archive, Shard: shard, fixed: true, Finished: true}
+	g := &Generation{archive: m.Archive, Shard: shard}
 	var end []byte
 	if _, err := fmt.Sscanf(reading, readingLayout, &g.folder, &end); err != nil || wire.Decode(end, &g.End) != nil {
 		return nil, fmt.Errorf("%.64q names no reading of shard %d", reading, shard)
@@ -164,7 +174,7 @@ func (m *Moment) Fixed(ctx context.Context, shard topology.Shard, reading string
 	g.From, _ = dateIn(strings.TrimPrefix(g.folder, shardFolder(shard)))
 	fixed := *m
 	fixed.generations = map[topology.Shard]*Generation{shard: g}
-	return &fixed, m.load(ctx, g.folder+copyName, &g.Copy)
+	return &fixed, g.explain(ctx, m.load(ctx, g.folder+copyName, &g.Copy))
 }
 
 // Cursor returns one from which a shard's stream has every write that the moment lacks, and some that it has.

@@ -33,7 +33,10 @@ const maxBlockBytes = 1 << 30
 type objects struct {
 	bucket    bucket.Bucket
 	key, salt []byte
+	format    wire.Format
 }
+
+func (o *objects) version() wire.Version { return max(firstFormat, o.format.Version()) }
 
 var (
 	// packings hold a block while it is compressed but not encrypted.
@@ -81,7 +84,7 @@ func (o *objects) unseal(name string, offset int64, sealed []byte) (plain []byte
 
 // save stores a value as an object of one block, and returns its size.
 func (o *objects) save(ctx context.Context, name string, v wire.Value) (bytes int64, _ error) {
-	sealed := o.seal(nil, name, 0, wire.Newest.Append(nil, v))
+	sealed := o.seal(nil, name, 0, o.version().Append(nil, v))
 	return int64(len(sealed)), o.bucket.Put(ctx, name, sealed)
 }
 
@@ -95,6 +98,17 @@ func (o *objects) load(ctx context.Context, name string, v wire.Value) error {
 		return fmt.Errorf("%s: %w", name, err)
 	}
 	return nil
+}
+
+// names lists a folder, without the files that are being written.
+func (o *objects) names(ctx context.Context, folder string) (names []string, _ error) {
+	found, err := o.bucket.List(ctx, folder, "")
+	for _, object := range found {
+		if object.Name[0] != '.' {
+			names = append(names, object.Name)
+		}
+	}
+	return names, err
 }
 
 func asDamage(err error) error {

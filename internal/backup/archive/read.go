@@ -70,20 +70,15 @@ func (m *Moment) Home(p *Partition) (region string, pinned bool) {
 // Each visits a shard's chosen partitions, always in the same order. Each is in memory whole,
 // and is the visitor's to keep. Any goroutine may call it.
 func (m *Moment) Each(ctx context.Context, shard topology.Shard, visit func(*Partition) error) (err error) {
-	r := &reading{Moment: m, generation: m.generations[shard], visit: visit, merge: merge{advanced: m.Advanced}}
+	r := &reading{Moment: m, generation: m.generations[shard], ranks: m.chosenRanks(), visit: visit, merge: merge{advanced: m.Advanced}}
 	if m.Advanced == nil {
 		r.merge.advanced = func(int64) {}
 	}
 	defer func() {
-		if r.scratchDir != "" {
+		if err = r.generation.explain(ctx, err); r.scratchDir != "" {
 			err = errors.Join(err, os.RemoveAll(r.scratchDir))
 		}
 	}()
-	for _, name := range m.names {
-		r.ranks = append(r.ranks, rankOf(name))
-	}
-	slices.Sort(r.ranks)
-
 	var parts index
 	if err := m.load(ctx, r.generation.folder+indexName, &parts); err != nil {
 		return err
@@ -94,13 +89,26 @@ func (m *Moment) Each(ctx context.Context, shard topology.Shard, visit func(*Par
 	if err := r.sortLog(ctx); err != nil {
 		return err
 	}
-	if r.erased, err = m.erasures(ctx, shard, r.generation); err != nil {
-		return err
+	if m.audits {
+		r.erased, err = r.generation.auditLists(ctx)
+	} else {
+		r.erased, err = m.erasures(ctx, shard)
 	}
-	if err := r.merge.each(ctx, r.take); err != nil {
+	if err != nil {
+		return err
+	} else if err := r.merge.each(ctx, r.take); err != nil {
 		return err
 	}
 	return r.finish()
+}
+
+// chosenRanks returns those of the chosen partitions in order, or nil for all.
+func (m *Moment) chosenRanks() (ranks []rank) {
+	for _, name := range m.names {
+		ranks = append(ranks, rankOf(name))
+	}
+	slices.Sort(ranks)
+	return ranks
 }
 
 // A reading is of one shard. It merges the copy's runs with the log, which it has sorted in the same way.
@@ -130,12 +138,8 @@ func (r *reading) chosen(name []byte) bool {
 }
 
 func (r *reading) sortLog(ctx context.Context) error {
-	names, err := r.generation.segmentsUntil(ctx, r.cut())
-	if err != nil {
-		return err
-	}
 	var s sorter
-	err = r.generation.replay(ctx, names, r.cut(), r.merge.advanced, func(e *stream.Entry) error {
+	err := r.generation.replay(ctx, r.cut(), r.merge.advanced, func(e *stream.Entry) error {
 		for transaction := range store.Transactions(e.Effects) {
 			if name, found := partitionOf(transaction); found && r.chosen(name) {
 				s.add(name, transaction)

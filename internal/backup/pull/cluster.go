@@ -26,7 +26,6 @@ const layoutAge = 5 * time.Second
 // A Layout is the reply to HS.ADMIN REPLICAS.
 type Layout struct {
 	archive.Origin
-	Format wire.Version `json:"format"`
 	// Date is the present one.
 	Date  time.Time `json:"date"`
 	Nodes []Node    `json:"nodes"`
@@ -125,18 +124,36 @@ func (c *Cluster) refresh(ctx context.Context) {
 		return
 	}
 	defer c.refreshing.Unlock()
-	if time.Since(c.askedAt) < layoutAge {
-		return
+	if time.Since(c.askedAt) >= layoutAge {
+		c.askAround(ctx, len(c.current().AllRegions()))
 	}
+}
+
+// Describe returns a recent origin, with at least so many regions if any node knows of them.
+func (c *Cluster) Describe(ctx context.Context, regions int) archive.Origin {
+	if len(c.current().AllRegions()) >= regions {
+		go c.refresh(ctx)
+		return c.current().Origin
+	}
+	c.refreshing.Lock()
+	defer c.refreshing.Unlock()
+	if len(c.current().AllRegions()) < regions {
+		c.askAround(ctx, regions)
+	}
+	return c.current().Origin
+}
+
+// askAround passes over a process that lists fewer than so many regions, as a gateway may.
+func (c *Cluster) askAround(ctx context.Context, regions int) {
 	defer func() { c.askedAt = time.Now() }()
-	addrs, regions := []string{c.options.Addr}, map[string]int{}
+	addrs, asked := []string{c.options.Addr}, map[string]int{}
 	for _, n := range c.current().Nodes {
-		if regions[n.Region]++; regions[n.Region] <= topology.CellSize {
+		if asked[n.Region]++; asked[n.Region] <= topology.CellSize {
 			addrs = append(addrs, n.Addr)
 		}
 	}
 	for _, addr := range addrs {
-		if layout, err := c.askLayout(ctx, addr); err == nil && layout.Same(&c.Origin) {
+		if layout, err := c.askLayout(ctx, addr); err == nil && layout.Same(&c.Origin) && len(layout.AllRegions()) >= regions {
 			c.mu.Lock()
 			defer c.mu.Unlock()
 			c.layout = layout

@@ -186,10 +186,7 @@ func undone(shards []topology.Shard, note map[string]string) []topology.Shard {
 // begin returns the reading of a shard that the first run has noted, or none if the shard is done, and how many of its
 // partitions are. Every run must read the very same: else the count would skip others, and a user be a mix of two states.
 func (j *job) begin(ctx context.Context, shard topology.Shard) (reading string, done int, err error) {
-	if reading, err = j.moment.Reading(ctx, shard); err != nil {
-		return "", 0, err
-	}
-	field := fieldOf(shard)
+	field, reading := fieldOf(shard), j.moment.Reading(shard)
 	results, err := load.Results(do(ctx, j.near, load.Atomically([]byte(NoteKey), nil,
 		load.Command{"HSETNX", NoteKey, field, "0 " + reading}, load.Command{"HGET", NoteKey, field}, load.Command{"HGET", NoteKey, planField})...), 3)
 	if err != nil || results[1] == shardDone || results[2] == nil { // without a plan, another machine has finished it all

@@ -10,6 +10,8 @@ import (
 
 // Backup is what a node knows of the backups that follow its replicas' shards.
 type Backup struct {
+	// Scheduled says that the node has [backup]. Then the rest is of that backup alone.
+	Scheduled bool `json:"scheduled,omitempty"`
 	// Complete has the date up to which each shard is backed up, if that is known.
 	Complete map[topology.Shard]time.Time `json:"complete"`
 	Now      time.Time                    `json:"now"`
@@ -27,7 +29,12 @@ type BackupHealth struct {
 	// Lacking are the shards for which no follower has reported a finished copy.
 	Lacking []topology.Shard `json:"lacking,omitempty"`
 	Trouble string           `json:"trouble,omitempty"`
+	// Failing says that it has Trouble, or has stalled.
+	Failing bool `json:"failing"`
 }
+
+// stalledAge is far more than a backup falls behind while another node steps in.
+const stalledAge = time.Minute
 
 // summarizeBackup returns nil if no node knows of one.
 func summarizeBackup(roster Roster, answers []Answer) *BackupHealth {
@@ -58,8 +65,12 @@ func summarizeBackup(roster Roster, answers []Answer) *BackupHealth {
 			h.Complete, h.AgeSeconds = date, max(now.Sub(date).Seconds(), 0)
 		}
 	}
+	h.Failing = h.Trouble != "" || h.AgeSeconds > stalledAge.Seconds()
 	return &h
 }
+
+// Fails reports whether there is a backup, and it is failing.
+func (h *BackupHealth) Fails() bool { return h != nil && h.Failing }
 
 func (h *BackupHealth) lines() (lines []string) {
 	switch {
@@ -73,6 +84,8 @@ func (h *BackupHealth) lines() (lines []string) {
 	}
 	if h.Trouble != "" {
 		lines = append(lines, "The backup has failed on "+h.Trouble)
+	} else if h.Failing {
+		lines = append(lines, "The backup has stalled, or cannot keep up")
 	}
 	return lines
 }

@@ -20,6 +20,8 @@ func (c Cluster) Text(flags ...string) string {
 	verdict := "healthy"
 	if !c.Healthy {
 		verdict = "NOT healthy"
+	} else if c.Backup.Fails() {
+		verdict = "serving, but its backup is FAILING"
 	}
 	fmt.Fprintf(&b, "Cluster %s is %s.\n\n", c.Cluster, verdict)
 

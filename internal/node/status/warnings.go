@@ -69,7 +69,7 @@ func (a *adviser) heedWarnings() {
 	if a.Healthy { // or else a node may only lack others to ask
 		having("", func(n NodeHealth) string { return n.Clock }, "Set the clocks of %s, which needs no restart")
 	}
-	if b := a.Backup; b != nil && b.Trouble != "" && (len(b.Lacking) > 0 || b.AgeSeconds > 10) { // or else it has got over that
+	if a.Backup.Fails() {
 		a.add(safe, "Remove the cause of the backup's failure, and it goes on by itself")
 	}
 	for _, s := range shortages {

@@ -48,7 +48,17 @@ type Object struct {
 //
 //	file:///absolute/folder
 //	s3://bucket/prefix?endpoint=https://host&region=name&credentials=env
+//
+// Each of its calls fails once it has stalled for half a minute.
 func Open(address string) (Bucket, error) {
+	b, err := open(address)
+	if err != nil {
+		return nil, err
+	}
+	return watched{b, address}, nil
+}
+
+func open(address string) (Bucket, error) {
 	u, err := url.Parse(address)
 	switch {
 	case err != nil:
@@ -59,7 +69,7 @@ func Open(address string) (Bucket, error) {
 		return openS3(u)
 	case u.Scheme != "file":
 		return nil, fmt.Errorf("%q is not a URL such as file:///folder or s3://bucket/prefix", address)
-	case u.Host != "" || u.Path == "" || u.RawQuery != "" || u.Fragment != "":
+	case u.Host != "" && u.Host != "localhost" || u.Path == "" || u.RawQuery != "" || u.Fragment != "":
 		return nil, fmt.Errorf("%q is not file:// and then an absolute path, in which ? is written %%3F and # is %%23", address)
 	}
 	return Folder(u.Path), nil

@@ -106,7 +106,9 @@ func (s *s3) get(ctx context.Context, name string, options minio.GetObjectOption
 	}
 	defer func() { _ = body.Close() }()
 	data := bytes.NewBuffer(make([]byte, 0, min(max(info.Size, 0), 64<<20)+bytes.MinRead))
-	_, err = data.ReadFrom(body)
+	if _, err = data.ReadFrom(progressReader{ctx, body}); errors.Is(err, io.ErrUnexpectedEOF) { // which would say that the object is short
+		err = errors.New("the connection broke before the reply had ended")
+	}
 	return data.Bytes(), s.explain(name, err)
 }
 
@@ -116,7 +118,7 @@ func (s *s3) List(ctx context.Context, folder, after string) (objects []Object, 
 		options.StartAfter = options.Prefix + after
 	}
 	for o := range s.client.ListObjectsIter(ctx, s.bucket, options) {
-		if o.Err != nil {
+		if progressed(ctx); o.Err != nil {
 			return nil, s.explain(folder, o.Err)
 		} else if name := strings.TrimPrefix(o.Key, options.Prefix); name > after {
 			objects = append(objects, Object{name, o.Size})

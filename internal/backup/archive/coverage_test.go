@@ -1,0 +1,77 @@
+package archive
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/homestead-db/homestead/internal/core/stream"
+	"github.com/homestead-db/homestead/internal/storage/bucket"
+)
+
+func TestASegmentThatAnEarlierReleaseReplacedIsAHole(t *testing.T) {
+	s := newShard(t, nil)
+	s.archive = must(Create(t.Context(), bucket.Folder(t.TempDir()), nil, originIn(firstFormat)))
+	g := s.copy()
+	s.write(0, "", "SET", "a", 0)
+	s.flush(g)
+	before, want := g.End, s.content()
+	store := func(from End, date stream.Date, e stream.Entry) End {
+		end := End{Date: date, Cursor: from.Cursor}
+		end.Cursor[e.Lane] = e.Point
+		name := fmt.Sprintf(countsLayout, from.Cursor.Count(), end.Cursor.Count(), int64(date))
+		must(s.archive.save(t.Context(), g.folder+logFolder+name, &segment{[]stream.Entry{e}, end}))
+		return end
+	}
+	first := store(before, before.Date, *s.write(0, "", "SET", "a", 1))
+	store(before, before.Date, *s.write(1, "", "SET", "b", 1))
+	store(first, s.date, s.entries[len(s.entries)-1])
+
+	catalog := must(s.archive.Catalog(t.Context()))
+	if _, err := s.read(Latest); catalog.Latest() != before.Date || !errors.Is(catalog.Damage(), ErrDamaged) || !errors.Is(err, ErrDamaged) {
+		t.Errorf("the catalog has %v (%v), and its latest moment gives %v", catalog.Spans(), catalog.Damage(), err)
+	}
+	if err := g.Checker()(t.Context()); !errors.Is(err, ErrDamaged) {
+		t.Errorf("a writer's check gives %v", err)
+	}
+	s.expect(before.Date, want)
+}
+
+func TestAReceiptOutlastsASlowWriterAndTheWholeGeneration(t *testing.T) {
+	s := newShard(t, nil)
+	old := s.copy()
+	s.write(0, "", "SET", "k", 1)
+	g := s.copy()
+	s.flush(old)
+	slow := *g
+	s.flush(g)
+	s.check(g.StoreReceipt(t.Context()))
+	must(slow.Append(t.Context(), nil, slow.End))
+	if latest := must(s.archive.Catalog(t.Context())).Latest(); latest != g.End.Date {
+		t.Errorf("the backup had reached %d, and now ends at %d", g.End.Date, latest)
+	}
+	s.check(os.RemoveAll(filepath.Join(s.dir, g.folder)))
+	if _, err := s.read(Latest); !errors.Is(err, ErrDamaged) {
+		t.Errorf("without its newest generation, the latest moment gives %v", err)
+	}
+}
+
+func TestAnErasureInAnOlderGenerationCounts(t *testing.T) {
+	s := newShard(t, nil)
+	s.write(0, "", "SET", "card:{ann}", "secret")
+	followed := s.copy()
+	var fresh *Generation
+	for range 3 {
+		s.write(0, "", "INCR", "n")
+		fresh = s.copy()
+	}
+	s.write(0, "", "HS.ERASE", "{ann}")
+	s.flush(followed)
+	if got := fmt.Sprint(must(s.read(fresh.From))); strings.Contains(got, "secret") {
+		t.Errorf("the fresh copy has %q", got)
+	}
+	s.expect(Latest, s.content())
+}

@@ -1,0 +1,65 @@
+package archive
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/core/stream"
+)
+
+// abandonedAfter is the age at which an unfinished generation is taken to have lost its writer.
+const abandonedAfter = stream.Date(24 * time.Hour)
+
+// Prune deletes those of a shard's generations that no date from the cutoff on needs, but never
+// the newest. It returns them. If dry is set, that is all that it does.
+func (a *Archive) Prune(ctx context.Context, shard topology.Shard, cutoff stream.Date, dry bool) (pruned []*Generation, _ error) {
+	all, err := a.skimmed(ctx, shard)
+	var newest, next *Generation // next is the first sound one after g
+	for _, g := range slices.Backward(all) {
+		switch {
+		case newest == nil:
+			if g.Finished && g.Damage == nil {
+				newest, next = g, g
+			}
+			continue
+		case g.Damage != nil: // its end may be unknown, so it stays until the next has all the dates that are kept
+			if next.From > cutoff || g.End.Date >= cutoff {
+				continue
+			}
+		case g.Finished:
+			if next = g; g.End.Date >= cutoff {
+				continue
+			}
+		case g.From >= min(cutoff, newest.End.Date-abandonedAfter):
+			continue
+		}
+		if pruned = append(pruned, g); !dry {
+			if err := g.Delete(ctx); err != nil {
+				return pruned, err
+			}
+		}
+	}
+	return pruned, err
+}
+
+// LatestMoment is Catalog's Latest, for a fraction of the requests: it loads only the generations that have that date.
+// It takes the word of those in format 6, as every node would otherwise read every shard's log.
+func (a *Archive) LatestMoment(ctx context.Context) (stream.Date, error) {
+	c := make(Catalog, a.Shards)
+	err := inParallel(ctx, a.Shards, func(ctx context.Context, shard int) error {
+		all, err := a.skimmed(ctx, topology.Shard(shard))
+		c[shard] = finished(all)
+		return err
+	})
+	for err == nil {
+		latest := c.Latest()
+		covering := slices.DeleteFunc(slices.Concat(c...), func(g *Generation) bool { return !g.Covers(latest) || g.Copy.Erasures == 0 })
+		err = inParallel(ctx, len(covering), func(ctx context.Context, i int) error { return covering[i].Load(ctx) })
+		if err == nil && !slices.ContainsFunc(covering, func(g *Generation) bool { return !g.Covers(latest) }) {
+			return latest, nil
+		}
+	}
+	return 0, err
+}

@@ -1,0 +1,85 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/homestead-db/homestead/internal/backup/archive"
+)
+
+// A write that succeeds does not show that the earlier ones are still there. So a follower loads its generation
+// as a restore would, before it reports any date and then again and again. One that lacks anything is followed by a new copy.
+
+const (
+	// A check is followed by a rest of checkRests times its length, within these bounds.
+	checkRests                          = 50
+	shortestCheckRest, longestCheckRest = 10 * time.Second, 5 * time.Minute
+)
+
+// A checking runs beside the follower, as a long log takes a while to list.
+type checking struct {
+	of      *tail
+	cancel  context.CancelFunc
+	results chan error
+}
+
+func (f *follower) beginChecks(ctx context.Context) {
+	f.endChecks()
+	ctx, cancel := context.WithCancel(ctx)
+	c, check := &checking{f.current, cancel, make(chan error)}, f.current.Checker()
+	f.checking = c
+	go func() {
+		defer close(c.results)
+		for ctx.Err() == nil {
+			began := time.Now()
+			err := f.archive.Renew(ctx, f.origin(ctx, 0))
+			if err == nil {
+				err = check(ctx)
+			}
+			rest := min(max(checkRests*time.Since(began), shortestCheckRest), longestCheckRest)
+			c.results <- err
+			sleep(ctx, rest)
+		}
+	}()
+}
+
+func (f *follower) endChecks() {
+	if f.checking != nil {
+		f.checking.cancel()
+		for open := true; open; {
+			_, open = <-f.checking.results
+		}
+		f.checking = nil
+	}
+}
+
+// stepCheck takes the result of a check, if there is one. It waits a little for a generation's first.
+func (f *follower) stepCheck(ctx context.Context) (err error) {
+	t := f.current
+	if f.checking == nil || f.checking.of != t {
+		f.beginChecks(ctx)
+		select {
+		case err = <-f.checking.results:
+		case <-time.After(pollInterval):
+			return nil
+		}
+	} else {
+		select {
+		case err = <-f.checking.results:
+		default:
+			return nil
+		}
+	}
+	if t.sound = err == nil; errors.Is(err, archive.ErrDamaged) {
+		f.dropCurrent()
+		f.damaged(err)
+		return nil
+	}
+	return err
+}
+
+func (f *follower) dropCurrent() {
+	f.endChecks()
+	f.current = nil
+}

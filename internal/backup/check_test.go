@@ -1,0 +1,171 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/homestead-db/homestead/internal/backup/archive"
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/core/stream"
+	"github.com/homestead-db/homestead/internal/storage/bucket"
+)
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func pass(d time.Duration) {
+	time.Sleep(d)
+	synctest.Wait()
+}
+
+// startAgents runs all six until the test ends.
+func startAgents(t *testing.T, s *mockShard, region string) bucket.Folder {
+	folder := bucket.Folder(t.TempDir())
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait)
+	for id := topology.NodeID(1); id <= 6; id++ {
+		s.change(func() { s.kept[id] = time.Hour })
+		schedule := Schedule{To: folder, Region: region, Every: time.Hour, Keep: time.Hour, BytesPerSecond: 1 << 20}
+		a := NewAgent(schedule, topology.Node{ID: id, Region: topology.Region(id / 4)}, mockHost{s, id}, slog.New(slog.DiscardHandler))
+		running.Go(func() { a.Run(t.Context()) })
+	}
+	return folder
+}
+
+func TestABackupWithAHoleTakesANewCopy(t *testing.T) {
+	for _, kind := range []string{"log/*", "index", "copy"} {
+		withMockShard(t, func(t *testing.T, s *mockShard) {
+			folder := startAgents(t, s, "")
+			pass(20 * time.Second)
+			must(0, os.Remove(must(filepath.Glob(filepath.Join(string(folder), "shards/*/*", kind)))[0]))
+			pass(20 * time.Second)
+			m, err := must(archive.Open(t.Context(), folder, nil)).At(t.Context(), archive.Latest, nil)
+			if err == nil {
+				err = m.Each(t.Context(), 0, func(*archive.Partition) error { return nil })
+			}
+			if err != nil || time.Since(m.Date.Time()) > 3*time.Second {
+				t.Errorf("some time after the loss of %s, the latest moment gives %v, or is old", kind, err)
+			}
+		})
+	}
+}
+
+func TestTheWorkReturnsToItsRegion(t *testing.T) {
+	withMockShard(t, func(t *testing.T, s *mockShard) {
+		startAgents(t, s, "b")
+		for _, down := range []bool{false, true, false} {
+			s.change(func() { s.dead[4], s.dead[5], s.dead[6] = down, down, down })
+			pass(30 * time.Second)
+			var working []topology.NodeID
+			s.change(func() {
+				for id, at := range s.readAt {
+					if time.Since(at) < time.Second {
+						working = append(working, id)
+					}
+				}
+			})
+			if len(working) != 1 || (working[0] < 4) != down {
+				t.Fatalf("the nodes %v do the work (its region is down: %t)", working, down)
+			}
+		}
+	})
+}
+
+// An addedHost has a third region, with an entry in its lane, once added is set.
+type addedHost struct {
+	mockHost
+	added *bool
+}
+
+func (h addedHost) Origin() archive.Origin {
+	o := h.mockHost.Origin()
+	h.change(func() {
+		if *h.added {
+			o.Added = []string{"c"}
+		}
+	})
+	return o
+}
+
+func (h addedHost) Ask(ctx context.Context, r *stream.Request) (*stream.Response, error) {
+	response, err := h.mockHost.Ask(ctx, r)
+	if len(h.Origin().Added) > 0 && r.Op == stream.Read {
+		if response.Cursor[2].Position = 1; r.Cursor[2].Position == 0 {
+			response.Entries = append(response.Entries, stream.Entry{Lane: 2, Point: response.Cursor[2]})
+		}
+	}
+	return response, err
+}
+
+func TestARegionIsNamedBeforeItsEntriesAreStored(t *testing.T) {
+	withMockShard(t, func(t *testing.T, s *mockShard) {
+		folder, host := bucket.Folder(t.TempDir()), addedHost{mockHost{s, 2}, new(false)}
+		s.kept[2] = time.Hour
+		var running sync.WaitGroup
+		t.Cleanup(running.Wait)
+		a := NewAgent(Schedule{To: folder, Every: time.Hour, Keep: time.Hour, BytesPerSecond: 1 << 20}, topology.Node{ID: 2}, host, slog.New(slog.DiscardHandler))
+		running.Go(func() { a.Run(t.Context()) })
+		pass(6 * time.Second)
+		s.change(func() { *host.added = true })
+		pass(segmentTime + pollInterval)
+		if added := must(archive.Open(t.Context(), folder, nil)).Added; len(added) != 1 {
+			t.Errorf("the backup names the added regions %q", added)
+		}
+	})
+}
+
+// storeEmpty stores a generation without data, from one hour to another.
+func storeEmpty(t *testing.T, a *archive.Archive, shard topology.Shard, from, to time.Duration) {
+	g := a.NewGeneration(shard, stream.Date(from*time.Hour), stream.Cursor{})
+	g.End.Date = stream.Date(to * time.Hour)
+	must(0, g.Finish(t.Context(), must(g.NewCopyWriter(nil).Close(t.Context()))))
+}
+
+func TestPruningSparesTheLatestMomentOfAllShards(t *testing.T) {
+	origin := mockHost{}.Origin()
+	origin.Shards = 2
+	a := must(archive.Create(t.Context(), bucket.Folder(t.TempDir()), nil, origin))
+	for hour := time.Duration(2); hour < 20; hour += 2 {
+		storeEmpty(t, a, 0, hour, hour+2)
+	}
+	storeEmpty(t, a, 1, 2, 5)
+	must(0, newPruner(time.Hour, time.Hour).prune(t.Context(), a, 0))
+	if spans := must(a.Catalog(t.Context())).Spans(); len(spans) != 1 || spans[0] != (archive.Span{From: stream.Date(4 * time.Hour), To: stream.Date(5 * time.Hour)}) {
+		t.Errorf("the spans are %v", spans)
+	}
+}
+
+func TestVerifyTellsPruningFromDamage(t *testing.T) {
+	folder := bucket.Folder(t.TempDir())
+	a := must(archive.Create(t.Context(), folder, nil, mockHost{}.Origin()))
+	storeEmpty(t, a, 0, 1, 2)
+	storeEmpty(t, a, 0, 2, 3)
+	generations := must(a.Catalog(t.Context()))[0]
+	must(a.Prune(t.Context(), 0, archive.Forever, false))
+	if err := Verify(t.Context(), a, generations, 1, io.Discard); err != nil {
+		t.Errorf("a backup that is pruned meanwhile gives %v", err)
+	}
+	must(0, bucket.DeleteAll(t.Context(), folder, ""))
+	if err := Verify(t.Context(), a, generations, 1, io.Discard); !errors.Is(err, archive.ErrDamaged) {
+		t.Errorf("a backup that is emptied meanwhile gives %v", err)
+	}
+}
+
+func TestAnotherBackupDoesNotHideTheAgeOfTheScheduledOne(t *testing.T) {
+	holds := []stream.Held{{Hold: stream.Hold{Reader: scheduledReader, Complete: 1}}, {Hold: stream.Hold{Reader: ReaderPrefix + " 1", Complete: 2}}}
+	if with, without := Complete(holds, true), Complete(holds, false); with != 1 || without != 2 {
+		t.Errorf("the backup has reached %d with a schedule, and %d without", with, without)
+	}
+}
