@@ -52,6 +52,7 @@ func (p *backupPlace) addFlags(cmd *cobra.Command, name string) {
 	if cmd.Name() == "list" || cmd.Name() == "verify" || cmd.Name() == "prune" {
 		flags.StringVar(&p.url, other, "", "")
 		cobra.CheckErr(flags.MarkHidden(other))
+		cmd.MarkFlagsMutuallyExclusive(name, other)
 	}
 }
 
@@ -83,8 +84,16 @@ func parseMoment(text string) (stream.Date, error) {
 	t, err := time.Parse(time.RFC3339Nano, strings.Replace(text, " ", "T", 1))
 	if err != nil {
 		return 0, fmt.Errorf("--at is %q, and must be latest, end, or a time with its zone such as 2027-01-08T14:30:00Z", text)
+	} else if !stream.DateOf(t).Time().Equal(t) {
+		return 0, fmt.Errorf("--at is %q, and no backup has the year %d", text, t.Year())
 	}
 	return stream.DateOf(t), nil
+}
+
+// addPartitionFlag adds --partition. The empty tag is that of the empty key.
+func addPartitionFlag(cmd *cobra.Command, tags *[]string) {
+	cmd.Flags().StringArrayVar(tags, "partition", nil, cmd.Name()+" only the user with this hash `tag`, for which any of their keys can stand; it may be repeated")
+	cobra.CheckErr(cmd.Flags().SetAnnotation("partition", mayBeEmpty, nil))
 }
 
 // parseShards reads --shards, which lets several machines share a job.

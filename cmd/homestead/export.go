@@ -46,7 +46,7 @@ interrupted: run the same command again.`,
 	flags := cmd.Flags()
 	delete(flags.Lookup("addr").Annotations, cobra.BashCompOneRequiredFlag)
 	flags.StringVar(&f.at, "at", "", "the backup's moment, a `time` such as 2027-01-08T14:30:00Z (default latest)")
-	flags.StringArrayVar(&f.partitions, "partition", nil, "export only the user with this hash `tag`; may be repeated")
+	addPartitionFlag(cmd, &f.partitions)
 	flags.StringVar(&f.match, "match", "", "export only the keys that fit this `pattern`, as for SCAN")
 	flags.StringVar(&f.format, "format", "jsonl", "jsonl, or resp for redis-cli --pipe")
 	flags.StringVar(&f.path, "out", "", "the `file` to write (default standard output)")

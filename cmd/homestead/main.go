@@ -67,6 +67,7 @@ To try it, run "homestead dev". To deploy it, start with "homestead init".`,
 		newExportCommand(),
 		newRestoreFoldersCommand(),
 	)
+	checkFlags(root)
 	return root
 }
 

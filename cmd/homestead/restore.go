@@ -39,7 +39,7 @@ A user who has been erased since the moment is never restored.`,
 	target.addFlags(cmd)
 	flags := cmd.Flags()
 	flags.StringVar(&at, "at", "latest", "the `moment`: a time such as 2027-01-08T14:30:00Z, latest, or end for each shard's own last")
-	flags.StringArrayVar(&partitions, "partition", nil, "restore the user with this hash `tag`; it may be repeated")
+	addPartitionFlag(cmd, &partitions)
 	flags.StringVar(&pattern, "match", "", "restore the keys that match this `glob`")
 	flags.BoolVar(&o.Replace, "replace", false, "overwrite and delete the chosen keys that a user has now")
 	flags.BoolVar(&o.OtherCluster, "other-cluster", false, "allow chosen users to come from another cluster's backup")

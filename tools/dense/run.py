@@ -29,9 +29,9 @@ class Cluster:
         self.workload = self.folder / "workload.json"
 
     @contextlib.contextmanager
-    def running(self, *more):
+    def running(self, *more, memory="2GiB"):
         self.manifest.unlink(missing_ok=True)
-        flags = ["--port", "0", "--memory", "2GiB", "--binary", self.program, "--workload", self.workload, *more]
+        flags = ["--port", "0", "--memory", memory, "--binary", self.program, "--workload", self.workload, *more]
         with subprocess.Popen([self.program, "dev", "--dir", self.manifest.parent, *flags], stdout=subprocess.DEVNULL) as dev:
             try:
                 while not self.manifest.exists():
@@ -123,7 +123,7 @@ def disks(cluster, users, *flags):
         before = cluster.metric("bucket_reads_total")
         print(f"{what}:\n{summary(bench)}\nreads of the bucket: {cluster.metric('bucket_reads_total') - before:.0f}")
 
-    with cluster.running("--shards", "3", "--memory", "256MiB", *flags):
+    with cluster.running("--shards", "3", *flags, memory="256MiB"):
         report("no fault", cluster.bench(rate, seconds, "--await-saving=false"))
         print(f"on disks: {sum(map(stored, cluster.nodes())):.0f} MB; in the bucket: {cluster.metric('bucket_bytes') / 1e6:.0f} MB")
         for node, more in [(cluster.nodes()[0], []), (cluster.nodes()[3], ["--no-pipeline"])]:
