@@ -57,6 +57,11 @@ The certificates of a node or gateway that is left out are revoked.`,
 If the cluster is new, then give it the order "homestead found", once.
 Keep %[2]s, and keep it private: it holds the cluster's secrets.
 `, len(generated.Members), out, next)
+			if err == nil && generated.NewBackupKey {
+				_, err = fmt.Fprintf(cmd.OutOrStdout(), `
+Drew a new key for the backups, %s. Keep a copy of it away from the cluster.
+`, filepath.Join(out, config.BackupKeyFileName))
+			}
 			if err == nil && generated.LacksClusterPorts {
 				_, err = fmt.Fprintf(cmd.OutOrStdout(), `
 The nodes have no cluster ports, so each cluster client sends all its requests through one node.

@@ -47,6 +47,8 @@ type Generated struct {
 	LacksClusterPorts bool
 	// Apart says that no node has kept its address, so these processes will not talk to any that run on the former files.
 	Apart bool
+	// NewBackupKey says that one was drawn.
+	NewBackupKey bool
 }
 
 // Generate turns a cluster's description into a self-contained folder for each
@@ -88,12 +90,12 @@ func Generate(descriptionPath, out string) (*Generated, error) {
 	if err != nil {
 		return nil, fmt.Errorf("the cluster's secrets: %w", err)
 	}
+	result := &Generated{LacksClusterPorts: undecided && !hasClusterPorts(plan.cluster)}
 	if b := d.Backup.file(); b != nil && b.KeyFile != "" {
-		if err := EnsureTokenKey(base.resolve(b.KeyFile)); err != nil {
+		if result.NewBackupKey, err = ensureBackupKey(base, b); err != nil {
 			return nil, err
 		}
 	}
-	result := &Generated{LacksClusterPorts: undecided && !hasClusterPorts(plan.cluster)}
 	result.Apart = founded != nil && !shareAnAddress(founded, plan.cluster)
 	for _, p := range plan.processes {
 		result.Members = append(result.Members, p.Name)
@@ -126,6 +128,11 @@ func createSecrets(base folder, clusterID string) error {
 	if _, err := os.Stat(base.resolve(authorityFiles.KeyFile)); err == nil {
 		return fmt.Errorf("%s holds %s but no %s; restore that from a node's folder, taking the copy with the highest `edition`, or use an empty folder for a new cluster",
 			base, authorityFiles.KeyFile, clusterFileName)
+	} else if members, err := membersWith(base, clusterFileName); err != nil {
+		return err
+	} else if len(members) > 0 {
+		return fmt.Errorf("%s is a member's folder, but %s has neither %s nor %s; put back the cluster's files, or use an empty folder for a new cluster",
+			members[0], base, clusterFileName, authorityFiles.KeyFile)
 	}
 	if err := EnsureTokenKey(base.resolve(tokenKeyFileName)); err != nil {
 		return err

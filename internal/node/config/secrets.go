@@ -42,6 +42,45 @@ func EnsureTokenKey(path string) error {
 	return atomicfile.WriteDurably(path, fmt.Appendf(nil, "%x\n", key), 0o600)
 }
 
+// membersWith returns the members' folders that have a file.
+func membersWith(base folder, name string) (found []folder, _ error) {
+	entries, err := os.ReadDir(string(base))
+	for _, e := range entries {
+		own := folder(base.resolve(e.Name()))
+		_, notMember := os.Stat(own.resolve(FileName))
+		if _, lacks := os.Stat(own.resolve(name)); notMember == nil && lacks == nil {
+			found = append(found, own)
+		}
+	}
+	return found, err
+}
+
+// ensureBackupKey draws one only if no member has any, as theirs may be its last copies. Another key needs another URL.
+func ensureBackupKey(base folder, b *Backup) (drawn bool, _ error) {
+	path := base.resolve(b.KeyFile)
+	key, err := readTokenKey(path)
+	if drawn = errors.Is(err, os.ErrNotExist); err != nil && !drawn {
+		return false, err
+	}
+	members, err := membersWith(base, b.KeyFile)
+	if err != nil {
+		return false, err
+	}
+	for _, own := range members {
+		var was File
+		if theirs, err := readTokenKey(own.resolve(b.KeyFile)); err != nil || bytes.Equal(theirs, key) {
+			continue
+		} else if drawn {
+			return false, fmt.Errorf("%s is missing, and a new key could not read the backups: put it back, or copy it from %s", path, own.resolve(b.KeyFile))
+		} else if err := readTOML(own.resolve(FileName), &was); err != nil {
+			return false, err
+		} else if was.Backup != nil && was.Backup.KeyFile != "" && was.Backup.To == b.To {
+			return false, fmt.Errorf("%s differs from %s, which the backups at that URL are made with: put that key back, or give the new one a new URL", path, own.resolve(b.KeyFile))
+		}
+	}
+	return drawn, EnsureTokenKey(path)
+}
+
 func readTokenKey(path string) ([]byte, error) {
 	text, err := os.ReadFile(path)
 	if err != nil {
