@@ -104,7 +104,7 @@ func (o *objects) load(ctx context.Context, name string, v wire.Value) error {
 func (o *objects) names(ctx context.Context, folder string) (names []string, _ error) {
 	found, err := o.bucket.List(ctx, folder, "")
 	for _, object := range found {
-		if object.Name[0] != '.' {
+		if bucket.Target(object.Name) == object.Name {
 			names = append(names, object.Name)
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"path"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/homestead-db/homestead/internal/sys/atomicfile"
 )
@@ -30,6 +31,15 @@ func (f Folder) PutFrom(ctx context.Context, name string, content *io.SectionRea
 		return err
 	}
 	return atomicfile.CopyDurably(f.path(name), content, 0o600)
+}
+
+// Target returns the object that a listed name is of. A Folder also lists the file that
+// a Put is writing, which stays for good if its process is killed.
+func Target(listed string) string {
+	if end := strings.LastIndexByte(listed, '-'); end > 0 && listed[0] == '.' {
+		return listed[1:end]
+	}
+	return listed
 }
 
 func makeDurably(dir string) error {

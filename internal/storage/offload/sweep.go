@@ -102,7 +102,7 @@ func (t *Tier) deleteUnnamed(listed []bucket.Object, ready bool) error {
 	doomed := map[string]bool{}
 	t.mu.Lock()
 	for _, o := range listed {
-		if uses, known := t.uses[o.Name]; uses == 0 && (known || ready && isObjectName(o.Name)) {
+		if uses, known := t.uses[bucket.Target(o.Name)]; uses == 0 && (known || ready && isObjectName(o.Name)) {
 			doomed[o.Name] = true
 		}
 	}
@@ -116,7 +116,9 @@ func (t *Tier) deleteUnnamed(listed []bucket.Object, ready bool) error {
 	return t.deleteAll(t.ownFolder(), slices.Sorted(maps.Keys(doomed)))
 }
 
+// isObjectName also takes the name of what an upload left, as it was killed.
 func isObjectName(name string) bool {
+	name = bucket.Target(name)
 	return len(name) == len(objectID{}.String()) && strings.Trim(name, "0123456789abcdef") == ""
 }
 
