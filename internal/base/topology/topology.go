@@ -111,6 +111,12 @@ func (c *Cluster) NodesIn(region Region) []Node {
 	return nodes
 }
 
+// LeftOut reports whether a region has been taken out of the description, so that its nodes have no addresses.
+func (c *Cluster) LeftOut(region Region) bool {
+	described := func(n Node) bool { return n.Region == region && n.PeerAddr != "" }
+	return !slices.ContainsFunc(c.Nodes, described) && !slices.ContainsFunc(c.Newcomers, described) && len(c.NodesIn(region)) > 0
+}
+
 // RegionSet is a set of regions.
 type RegionSet uint8
 

@@ -1,6 +1,7 @@
 package lane
 
 import (
+	"slices"
 	"time"
 
 	"github.com/homestead-db/homestead/internal/base/membership"
@@ -10,6 +11,7 @@ import (
 
 // If every cell that one counts has restarted, all may be on disks from before some region counted. So it then neither
 // recovers nor is endorsed until each other region in its file has said what it knows, unless that has been removed.
+// One that the operator has taken out of the description has no nodes to ask.
 // A recovery also waits for them if just one cell has kept serving: see needsOutsiders.
 
 // outsiders is a replicator's dealings with those.
@@ -19,10 +21,27 @@ type outsiders struct {
 }
 
 func (e *Replicator) unheardOutsiders() (regions topology.RegionSet) {
+	spared := e.membership.Counting() | e.membership.Reached(membership.Removed) | e.outsiders.answered
 	for _, p := range e.listed {
-		regions = regions.With(p.region)
+		if !spared.Has(p.region) && !e.cluster.LeftOut(p.region) {
+			regions = regions.With(p.region)
+		}
 	}
-	return regions &^ (e.membership.Counting() | e.membership.Reached(membership.Removed) | e.outsiders.answered)
+	return regions
+}
+
+// newcomers returns the regions that a recovery knows never to have counted, and so to have confirmed no write.
+func (e *Replicator) newcomers(r *recovery) topology.RegionSet {
+	if e.needsOutsiders(r) {
+		return 0
+	}
+	return ^e.membership.Reached(membership.Counted)
+}
+
+// AllOthersServe reports whether the cell is such a newcomer, and every region but one has told it that it serves.
+func (e *Replicator) AllOthersServe(but topology.Region) bool {
+	r := e.recovery
+	return r != nil && e.newcomers(r).Has(e.self) && !slices.ContainsFunc(e.counted, func(p *peer) bool { return p.region != but && !r.hasKeptServing(p) })
 }
 
 // needsOutsiders reports whether too few voters have kept serving for a recovery to be sure that it knows which regions count.

@@ -31,6 +31,7 @@ type regions struct {
 	// listed are all others in the cluster's file, and counted are those that takeovers and recoveries ask.
 	listed, counted []*peer
 	outsiders       outsiders
+	joining         joining
 }
 
 // Membership returns all that the cell has heard of.
@@ -40,7 +41,7 @@ func (e *Replicator) committedMembership() membership.Membership {
 	return e.founding.Merge(e.state.Membership)
 }
 
-// Joined reports whether the cell has recovered as a member, and has not been removed.
+// Joined reports whether the cell has recorded that it is a member, and has not been removed.
 func (e *Replicator) Joined() bool {
 	return e.committedMembership().Homes().Has(e.self) && e.present(e.self)
 }
@@ -66,6 +67,9 @@ func (e *Replicator) hearStages(heard membership.Membership) {
 	}
 	// Earlier reports may lack a write that only a removed region had then, or a seal from before this one counted.
 	changed := was.Counting() != e.membership.Counting() || was.Homes().Has(e.self) != e.membership.Homes().Has(e.self)
+	if changed {
+		e.joining = joining{}
+	}
 	if changed && e.waiting() && !e.recovery.vouched {
 		e.startRecovery()
 	}
@@ -93,17 +97,15 @@ func (e *Replicator) assignRoles() {
 	}
 }
 
-// recordStages leaves the log of a cell that only waits blank. A cell records that it is a member only in a recovery
-// which began after it heard so. It then has the seals of all takeovers that did not count it.
+// recordStages leaves the log of a cell that only waits blank. A cell records that it is a member only once it has the seals
+// of all takeovers that did not count it: from a recovery which began after it heard so, or else as in joining.go.
 func (e *Replicator) recordStages() {
 	committed, r := e.committedMembership(), e.recovery
 	joins := e.membership.Holders().Has(e.self) && !committed.Homes().Has(e.self)
 	switch {
 	case committed.Merge(e.proposedMembership).Covers(e.membership) || e.superseded:
 	case r == nil && e.InDoubt(), r != nil && (!r.adopting || joins && !r.asMember):
-	case r == nil && joins:
-		e.logger.Info("recovering, in order to join as a member")
-		e.doubt()
+	case r == nil && joins && !e.advanceJoining():
 	default:
 		e.proposedMembership = e.membership
 		e.env.Propose(&Stages{e.membership})

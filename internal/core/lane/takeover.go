@@ -69,9 +69,9 @@ func (e *Replicator) drained() bool {
 }
 
 // preference lists the able regions in the order in which they should own a
-// lane: nearest to its native region first, and drained ones last.
+// lane: nearest to its native region first, then drained ones, and last those that are being removed.
 func (e *Replicator) preference(id ID, now time.Duration, steadyOr topology.Region, needSteady bool) []topology.Region {
-	var order, drained []topology.Region
+	var order, drained, leaving []topology.Region
 	own := Beacon{Able: e.able(now), Steady: e.steady(now), Drained: e.drained()}
 	for _, region := range e.lanes[id].nearest {
 		b := own
@@ -81,13 +81,15 @@ func (e *Replicator) preference(id ID, now time.Duration, steadyOr topology.Regi
 		}
 		switch {
 		case !b.Able || needSteady && !b.Steady && region != steadyOr:
+		case !e.membership.Staying().Has(region):
+			leaving = append(leaving, region)
 		case b.Drained:
 			drained = append(drained, region)
 		default:
 			order = append(order, region)
 		}
 	}
-	return append(order, drained...)
+	return slices.Concat(order, drained, leaving)
 }
 
 // betterHome reports whether a region should take a lane from its live owner.

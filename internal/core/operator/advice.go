@@ -58,6 +58,10 @@ func (o *Orders) Awaited() string {
 		if names = append(names, name); region == o.Region {
 			continue // its directory, which is on its way
 		}
+		if o.Replicator.AllOthersServe(region) {
+			orders = append(orders, fmt.Sprintf("if %[1]s is gone for good, run `homestead regions remove %[1]s` at a node of a member, which loses nothing", name))
+			continue
+		}
 		remedy := "`homestead declare-lost %[1]s`"
 		if !o.Replicator.MayDeclareLost(region) {
 			remedy = "starting it with empty folders"

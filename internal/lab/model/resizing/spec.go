@@ -15,8 +15,10 @@ import (
 type Rules struct {
 	// AllCount lets D vote only once every other cell counts it in takeovers and recoveries.
 	AllCount bool
-	// RecoverToVote has D recover after it hears that it may vote, and before it does.
+	// RecoverToVote has D take the others' seals, or recover, after it hears that it may vote, and before it does.
 	RecoverToVote bool
+	// QuorumToVote has it take them from a takeover's quorum, and SureToVote only from cells that are not in doubt.
+	QuorumToVote, SureToVote bool
 	// AskListed has cells that are all in doubt hear from D, although none remembers counting it.
 	AskListed bool
 	// AllBar removes D only once every other cell has stopped confirming writes with it.
@@ -36,7 +38,7 @@ type Rules struct {
 }
 
 // Current are the rules that the code follows.
-var Current = Rules{true, true, true, true, true, true, true, true, true, true}
+var Current = Rules{true, true, true, true, true, true, true, true, true, true, true, true}
 
 // A Budget bounds a run.
 type Budget struct {
@@ -119,6 +121,7 @@ const (
 	following role = iota
 	bidding
 	owning
+	joining // D takes the seals that it has missed
 	doubting
 	recovering // in its second round
 )
@@ -144,7 +147,7 @@ func (c *cell) become(r role) { *c = cell{disk: c.disk, role: r} }
 
 func (c *cell) seal(e epoch) {
 	if e > c.promised {
-		if c.promised = e; !c.inDoubt() {
+		if c.promised = e; c.role < joining {
 			c.become(following)
 		}
 	}
@@ -178,7 +181,7 @@ type state struct {
 func (s state) String() string {
 	var cells []string
 	for r, c := range s.cells[:s.left.Regions] {
-		cells = append(cells, fmt.Sprintf("%s %v %s", s.name(r), c.disk, [...]string{"", "bids", "owns", "doubts", "recovers"}[c.role]))
+		cells = append(cells, fmt.Sprintf("%s %v %s", s.name(r), c.disk, [...]string{"", "bids", "owns", "joins", "doubts", "recovers"}[c.role]))
 	}
 	return strings.Join(cells, " | ")
 }

@@ -57,6 +57,9 @@ func TestEachRuleIsNeeded(t *testing.T) {
 	modeltest.RefuteWithout(t, Spec, Current, []modeltest.Need[Budget]{
 		{Rule: "AllCount", Claim: NoLoss, Budget: Budget{Regions: 4, Adding: true, Writes: 2, Takeovers: 1}},
 		{Rule: "RecoverToVote", Claim: NoLoss, Budget: Budget{Regions: 4, Adding: true, Writes: 2, Takeovers: 1}},
+		{Rule: "QuorumToVote", Claim: NoLoss, Budget: Budget{Regions: 4, Adding: true, Writes: 2, Takeovers: 1}},
+		{Rule: "SureToVote", Claim: NoLoss, Budget: Budget{Regions: 4, Adding: true, Writes: 2, Takeovers: 1, Losses: 1},
+			After: []string{"B bids", "B gets a promise from C", "B takes the lane over"}},
 		{Rule: "AskListed", Claim: NoLoss, Budget: Budget{Regions: 3, Adding: true, Writes: 2, Takeovers: 1, Relapses: 1}},
 		{Rule: "AllBar", Claim: NoLoss, Budget: Budget{Regions: 4, Owner: 1, Writes: 2, Takeovers: 1}},
 		{Rule: "Spread", Claim: NoLoss, Budget: Budget{Regions: 4, Owner: 3, Writes: 2, Takeovers: 1}},

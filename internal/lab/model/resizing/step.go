@@ -36,6 +36,7 @@ func (x *step) all() {
 		x.fetch(r)
 		x.own(r)
 		x.takeOver(r)
+		x.join(r)
 	}
 	if b := x.from.delayed; b != (batch{}) {
 		x.offer(func(s *state) { s.delayed = batch{}; s.receive(b) }, "the late batch reaches %s", int(b.to))
@@ -95,12 +96,37 @@ func (x *step) hear(s *state, r int, at stage) {
 		return
 	}
 	admitted := s.left.Adding && r == s.d() && at == done
+	if admitted && x.RecoverToVote && !c.inDoubt() {
+		c.role = joining
+		return
+	}
 	if admitted && x.RecoverToVote || c.inDoubt() && x.Restart && s.counted(at) != s.counted(c.stage) {
 		c.become(doubting)
 	}
 	if c.stage = at; !c.inDoubt() && !s.vote(r, r) {
 		c.become(following)
 	}
+}
+
+func (x *step) join(r int) {
+	f, c := &x.from, x.from.cells[r]
+	if c.role != joining {
+		return
+	}
+	if isQuorum(c.answered|1<<r, f.counted(done)) || !x.QuorumToVote && c.answered != 0 {
+		x.offer(func(s *state) { s.cells[r].stage = done; s.cells[r].become(following) }, "%s begins to vote", r)
+		return
+	}
+	x.offer(func(s *state) { s.cells[r].stage = done; s.cells[r].become(doubting) }, "%s turns to a recovery", r)
+	for p, other := range f.cells[:f.d()] {
+		if !other.inDoubt() || !x.SureToVote {
+			x.offer(func(s *state) { s.cells[r].seal(other.promised); s.cells[r].answered |= 1 << p }, "%s takes the seal of %s", r, p)
+		}
+	}
+}
+
+func isQuorum(cells, counted set) bool {
+	return bits.OnesCount8(uint8(cells&counted)) >= max(2, bits.OnesCount8(uint8(counted))-1)
 }
 
 func (x *step) own(r int) {
@@ -158,7 +184,7 @@ func (x *step) takeOver(r int) {
 	f, c := &x.from, x.from.cells[r]
 	counted := f.counted(c.stage)
 	if c.role == bidding {
-		if bits.OnesCount8(uint8(c.answered&counted)) >= max(2, bits.OnesCount8(uint8(counted))-1) {
+		if isQuorum(c.answered, counted) {
 			x.offer(func(s *state) { s.cells[r].log.raise(c.best); s.cells[r].become(owning) }, "%s takes the lane over", r)
 		}
 		for p, other := range f.cells {
