@@ -18,7 +18,6 @@ func TestASweepDeletesWhatAKilledUploadLeft(t *testing.T) {
 	x.bucket.Edit(func(all map[string][]byte) {
 		all[path.Dir(slices.Sorted(maps.Keys(all))[0])+"/."+strings.Repeat("0", 32)+"-1234"] = nil
 	})
-	x.restart()
 	if sweepBucket(x.store, "a"); x.objects() != want {
 		t.Errorf("%d objects are left, want %d", x.objects(), want)
 	}
