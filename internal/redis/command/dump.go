@@ -16,6 +16,8 @@ const (
 	errBusyKey       replyError = "BUSYKEY Target key name already exists."
 	errPayloadFooter replyError = "ERR DUMP payload version or checksum are wrong"
 	errPayload       replyError = "ERR Bad data format"
+	// ErrNotPortable is DUMP's refusal of a stream whose payload would crash some servers.
+	ErrNotPortable replyError = "ERR the stream has a field or value of 16378 or 2097146 bytes, which servers serialize in conflicting ways; copy it with XRANGE, or with homestead export"
 )
 
 // rdbTypes has each kind's type.
@@ -27,6 +29,9 @@ func dump(r *Runner, args [][]byte) error {
 		return r.null()
 	}
 	if v := o.whole(); r.refusal == nil && r.tx.Err() == nil {
+		if !v.Portable() {
+			return ErrNotPortable
+		}
 		r.value = rdb.AppendPayload(r.value[:0], &v)
 		r.addBulk(r.value)
 	}

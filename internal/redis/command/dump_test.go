@@ -72,3 +72,9 @@ func TestARestoreThatFailsChangesNothing(t *testing.T) {
 	h.expect(restoring("{p}k", "1", good, "REPLACE ABSTTL IDLETIME 5"), "+OK")
 	h.check("EXISTS {p}k", ":0")
 }
+
+func TestNoPayloadIsDumpedThatCrashesAServer(t *testing.T) {
+	h := newHome(t)
+	h.check("XADD {p}mail 1 body "+strings.Repeat("x", 16378), "$3 1-0")
+	h.check("DUMP {p}mail", "-ERR the stream has a field or value of 16378…")
+}

@@ -41,6 +41,7 @@ const (
 	redisExpiringListpack encoding = 25
 	redisStream4          encoding = 26
 	redisStream5          encoding = 27
+	redisArray            encoding = 28
 	// Redis 8 can keep the names of a hash's fields apart from their values.
 	redisTemplateListpack encoding = 29
 	redisTemplateArray    encoding = 31
@@ -81,6 +82,9 @@ func (d *decoder) value(how encoding) (v Value) {
 		v = Value{Type: SortedSet, Members: d.scored(how)}
 	case stream1, stream2, stream3, redisStream4, redisStream5:
 		return Value{Type: Stream, Stream: d.stream(how)}
+	case redisArray:
+		d.lacks = "a value of Redis's array type"
+		d.skipArray()
 	case moduleValue:
 		d.lacks = UnsupportedError("a value of the module type " + moduleName(d.length()))
 		d.skipModuleData()
@@ -239,6 +243,23 @@ func (d *decoder) templatedFields(how encoding) (members []Member) {
 		}
 	}
 	return members
+}
+
+func (d *decoder) skipArray() {
+	const text, integer, double, shortText = 0, 1, 2, 3
+	elements := d.length()
+	if hasCursor := d.length() != 0; hasCursor {
+		d.length()
+	}
+	for ; elements > 0 && d.err == nil; elements-- {
+		d.length() // its index
+		if kind := d.length(); kind == integer || kind == double {
+			d.take(8)
+		} else {
+			d.require(kind == text || kind == shortText)
+			d.text()
+		}
+	}
 }
 
 // moduleName undoes a module type's number, which has nine letters of six bits, and ten bits of version.

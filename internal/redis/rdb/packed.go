@@ -33,7 +33,11 @@ func (in *input) listpack() [][]byte {
 	return in.items(in.littleEndian(2), func(first byte) []byte {
 		before := in.left() + 1
 		item := in.listpackItem(first)
-		in.take(backLengthBytes(before - in.left()))
+		size := before - in.left()
+		if twoWidths(size) && len(in.buf) > 0 && in.buf[0] == 0 {
+			in.take(1)
+		}
+		in.take(backLengthBytes(size))
 		return item
 	})
 }
@@ -57,13 +61,12 @@ func (in *input) listpackItem(first byte) []byte {
 	return in.decimal(in.signed(8))
 }
 
-// backLengthBytes has seven bits to a byte. Past one byte, the largest number of each size takes the next.
-func backLengthBytes(size uint64) uint64 {
-	if size < 1<<7 {
-		return 1
-	}
-	return uint64(bits.Len64(size+1)+6) / 7
-}
+// backLengthBytes has seven bits to a byte.
+func backLengthBytes(size uint64) uint64 { return uint64(bits.Len64(size)+6) / 7 }
+
+// twoWidths reports an item's size that older servers write with a leading zero byte, and newer ones without: the
+// largest that fits in two, three or four bytes. Most servers crash on the form that is not their own.
+func twoWidths(size uint64) bool { return size == 1<<14-1 || size == 1<<21-1 || size == 1<<28-1 }
 
 // ziplist reads the layout of Redis 6 and earlier. Each item begins with the size of the one before.
 func (in *input) ziplist() [][]byte {

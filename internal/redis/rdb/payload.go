@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"hash/crc64"
 	"math"
+	"slices"
 )
 
 // A payload is an encoding's byte, a value, the version in two bytes, and a checksum of all that.
@@ -47,7 +48,15 @@ func ParsePayload(payload []byte, room int64) (Value, error) {
 // empty reports a collection without members, which is no value.
 func (v *Value) empty() bool { return v.Type != String && v.Type != Stream && len(v.Members) == 0 }
 
-// AppendPayload appends what RESTORE takes.
+// Portable reports whether every server can read the value's payload.
+func (v *Value) Portable() bool {
+	const textHeaderBytes = 5
+	return v.Type != Stream || !slices.ContainsFunc(v.Stream.Entries, func(e StreamEntry) bool {
+		return slices.ContainsFunc(e.Fields, func(word []byte) bool { return twoWidths(textHeaderBytes + uint64(len(word))) })
+	})
+}
+
+// AppendPayload appends what RESTORE takes. Only that of a Portable value may reach a Valkey or a Redis.
 func AppendPayload(b []byte, v *Value) []byte {
 	start, version := len(b), uint16(writtenVersion)
 	switch v.Type {

@@ -271,3 +271,65 @@ func FuzzPayload(f *testing.F) {
 		}
 	})
 }
+
+func streamOfOne(value []byte) Value {
+	return Value{Type: Stream, Stream: &StreamValue{Entries: []StreamEntry{{ID{1, 0}, [][]byte{{'f'}, value}}}, LastID: ID{1, 0}, EntriesAdded: 1}}
+}
+
+func TestListpacksOfBothWidthsAreRead(t *testing.T) {
+	for size, narrow := range map[int][]byte{16378: {0x7f, 0xff}, 2097146: {0x7f, 0xff, 0xff}} {
+		text := bytes.Repeat([]byte("x"), size)
+		for _, back := range [][]byte{narrow, append([]byte{0}, bytes.Repeat([]byte{0xff}, len(narrow))...)} {
+			w := listpackWriter{items: slices.Concat(binary.LittleEndian.AppendUint32([]byte{0xf0}, uint32(size)), text, back), count: 1}
+			w.number(0)
+			want := Value{Type: Set, Members: named([][]byte{text, {'0'}})}
+			if got, err := ParsePayload(sealed(w.appendTo([]byte{setListpack})...), AnySize); err != nil || !got.Equal(&want) {
+				t.Errorf("an item that ends in %x is not read: %v", back, err)
+			}
+		}
+		if odd, even := streamOfOne(text), streamOfOne(text[1:]); odd.Portable() || !even.Portable() {
+			t.Errorf("a value of %d bytes should be the one that is not portable", size)
+		}
+	}
+}
+
+func TestAMiscountedStreamIsRead(t *testing.T) {
+	const fromLengthToEnd = 9
+	want := streamOfOne([]byte("v"))
+	body := appendStream([]byte{stream3}, want.Stream)
+	body[len(body)-fromLengthToEnd] = 5
+	if got, err := ParsePayload(sealed(body...), AnySize); err != nil || !got.Equal(&want) {
+		t.Errorf("got %v, %v", got.Stream, err)
+	}
+}
+
+func TestAnArrayInAFileIsPassedOver(t *testing.T) {
+	const eight = "12345678"
+	array := "\x1c\x01a\x04\x01\x03" + "\x00\x00\x02hi" + "\x01\x01" + eight + "\x02\x02" + eight + "\x03\x03\x01s"
+	var got []string
+	must(t, readFile([]byte("REDIS0014"+array+"\x00\x01k\x01v\xff"+strings.Repeat("\x00", checksumBytes)), func(item *Item) error {
+		got = append(got, fmt.Sprintf("%s=%s%s", item.Key, item.Text, item.Lacks))
+		return nil
+	}))
+	if want := []string{"a=a value of Redis's array type", "k=v"}; !slices.Equal(got, want) {
+		t.Errorf("got %q, want %q", got, want)
+	}
+}
+
+func TestDigestsAgreeWithEqual(t *testing.T) {
+	var all []Entry
+	for _, s := range samples() {
+		reversed := s.Value
+		reversed.Members = slices.Clone(s.Members)
+		slices.Reverse(reversed.Members)
+		all = append(all, Entry{Value: s.Value}, Entry{Value: reversed}, Entry{Value: s.Value, ExpiresAt: 1})
+	}
+	for _, a := range all {
+		digest := a.Digest()
+		for _, b := range all {
+			if same := a.ExpiresAt == b.ExpiresAt && a.Equal(&b.Value); same != (digest == b.Digest()) {
+				t.Fatalf("%.100v and %.100v are the same: %v, unlike their digests", a, b, same)
+			}
+		}
+	}
+}

@@ -28,10 +28,10 @@ func (d *decoder) stream(how encoding) *StreamValue {
 		d.require(key.left() == 0)
 		d.streamNode(s, base, d.nested().listpack())
 	}
-	d.require(d.length() == uint64(len(s.Entries)))
+	d.length() // of the stream, which some servers have miscounted, and others load all the same
 	if s.LastID, s.EntriesAdded = d.id(), uint64(len(s.Entries)); how != stream1 {
 		d.id() // the first entry's
-		s.MaxDeletedID, s.EntriesAdded = d.id(), d.length()
+		s.MaxDeletedID, s.EntriesAdded = d.id(), max(d.length(), s.EntriesAdded)
 	}
 	d.require(len(s.Entries) == 0 || s.Entries[len(s.Entries)-1].ID.Compare(s.LastID) <= 0)
 	for range d.each {

@@ -153,7 +153,7 @@ type Pending struct {
 func (s *StreamValue) equal(other *StreamValue) bool {
 	sameEntry := func(a, b StreamEntry) bool { return a.ID == b.ID && slices.EqualFunc(a.Fields, b.Fields, bytes.Equal) }
 	sameGroup := func(a, b Group) bool {
-		return bytes.Equal(a.Name, b.Name) && a.LastID == b.LastID && slices.Equal(a.Pending, b.Pending) &&
+		return bytes.Equal(a.Name, b.Name) && a.LastID == b.LastID && a.EntriesRead == b.EntriesRead && slices.Equal(a.Pending, b.Pending) &&
 			slices.EqualFunc(a.Consumers, b.Consumers, func(a, b Consumer) bool { return bytes.Equal(a.Name, b.Name) })
 	}
 	return s.LastID == other.LastID && s.MaxDeletedID == other.MaxDeletedID && s.EntriesAdded == other.EntriesAdded &&
