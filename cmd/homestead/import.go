@@ -9,11 +9,11 @@ import (
 	"net/url"
 	"os"
 	"os/signal"
-	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/redis/go-redis/v9"
 	"github.com/spf13/cobra"
@@ -29,7 +29,6 @@ type importFlags struct {
 	ingest.Options
 	cluster      adminTarget
 	from, caFile string
-	database     int
 	tags         []string
 	follow       bool
 }
@@ -46,12 +45,12 @@ such key, or one that the cluster already has, it writes nothing. Then it copies
 every key with its time to live, and at the end compares the two.
 
 With --follow it also copies the source's changes, until you have stopped the
-source's writers and press Enter.
+source's writers and press Enter. It cuts over only if the two are then equal.
 
 If it is interrupted, run the same command again.`,
 		Example: `  homestead import --from redis://10.0.0.5:6379 --addr 10.1.0.1:7100 --follow --tag '^(?:cart|order):(\d+)'`,
 		Args:    cobra.NoArgs,
-		RunE:    func(cmd *cobra.Command, _ []string) error { return f.run(cmd) },
+		RunE:    func(cmd *cobra.Command, _ []string) error { return f.runUntilSignalled(cmd) },
 	}
 	f.cluster.addFlags(cmd)
 	flags := cmd.Flags()
@@ -59,7 +58,7 @@ If it is interrupted, run the same command again.`,
 	flags.StringVar(&f.from, "from", "", "an RDB file, or the `URL` of any node: redis://[USER@]HOST:PORT, or rediss:// for TLS; the password comes from $"+sourcePasswordVariable)
 	cobra.CheckErr(cmd.MarkFlagRequired("from"))
 	flags.StringVar(&f.caFile, "from-ca-file", "", "trust the authority in this `file` for the source's TLS")
-	flags.IntVar(&f.database, "db", 0, "the `number` of the source's database")
+	flags.IntVar(&f.Database, "db", 0, "the `number` of the source's database")
 	flags.StringArrayVar(&f.tags, "tag", nil, "make the group of this regular `expression` the hash tag of the keys that match; may be repeated")
 	flags.StringVar(&f.Homes, "homes", "", "a CSV `file` with a hash tag and its home region on each line")
 	flags.BoolVar(&f.follow, "follow", false, "copy the source's changes too, until Enter or SIGUSR1")
@@ -70,8 +69,22 @@ If it is interrupted, run the same command again.`,
 	return cmd
 }
 
+// runUntilSignalled does not wait long for a server or a file that is silent, since an import may end at any instant.
+func (f *importFlags) runUntilSignalled(cmd *cobra.Command) error {
+	ended := make(chan error, 2)
+	go func() { ended <- f.run(cmd) }()
+	defer context.AfterFunc(cmd.Context(), func() {
+		time.Sleep(time.Second)
+		ended <- fmt.Errorf("%w\nRun the same command again to resume", context.Cause(cmd.Context()))
+	})()
+	return <-ended
+}
+
 func (f *importFlags) run(cmd *cobra.Command) (err error) {
 	ctx := cmd.Context()
+	if f.Database < 0 {
+		return errors.New("--db must not be negative")
+	}
 	if f.Tags, err = ingest.ParseTags(f.tags); err != nil {
 		return err
 	}
@@ -84,6 +97,7 @@ func (f *importFlags) run(cmd *cobra.Command) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, closeSource()) }()
+	f.DatabaseChosen = f.Database != 0 || cmd.Flags().Changed("db")
 	if f.Cluster, err = load.Dial(ctx, options); err != nil {
 		return err
 	}
@@ -100,22 +114,28 @@ func (f *importFlags) openSource(ctx context.Context) (closeSource func() error,
 		if err != nil {
 			return nil, fmt.Errorf("--from takes a file, or a URL such as redis://HOST:PORT: %w", err)
 		}
-		if f.Source, err = ingest.FromFile(file, f.database); err != nil {
+		source, name, err := ingest.FromFile(file)
+		if err != nil {
 			return nil, errors.Join(err, file.Close())
 		}
-		f.SourceName = fmt.Sprint(filepath.Base(f.from), " ", f.database)
+		f.SourceName, f.OpenSource = name, func() (ingest.Source, error) { return source, nil }
 		return file.Close, nil
 	}
 	options, err := f.sourceOptions()
 	if err != nil {
 		return nil, fmt.Errorf("--from: %w", err)
 	}
-	server, err := load.Dial(ctx, *options)
-	if err != nil {
-		return nil, err
+	var server *load.Server
+	f.SourceName, f.Database, f.OpenSource = options.Addr, options.DB, func() (_ ingest.Source, err error) {
+		server, err = load.Dial(ctx, *options)
+		return ingest.FromServer(server), err
 	}
-	f.Source, f.SourceName = ingest.FromServer(server), fmt.Sprint(options.Addr, " ", options.DB)
-	return server.Close, nil
+	return func() error {
+		if server == nil {
+			return nil
+		}
+		return server.Close()
+	}, nil
 }
 
 func (f *importFlags) sourceOptions() (*redis.Options, error) {
@@ -129,7 +149,7 @@ func (f *importFlags) sourceOptions() (*redis.Options, error) {
 	if err != nil {
 		return nil, err
 	}
-	options.Password, options.DB = cmp.Or(options.Password, os.Getenv(sourcePasswordVariable)), cmp.Or(f.database, options.DB)
+	options.Password, options.DB = cmp.Or(options.Password, os.Getenv(sourcePasswordVariable)), cmp.Or(f.Database, options.DB)
 	if f.caFile != "" && options.TLSConfig == nil {
 		return nil, errors.New("--from-ca-file needs a URL that begins with rediss://")
 	} else if options.TLSConfig != nil {

@@ -278,7 +278,7 @@ func TestDataMovesInFromAFileAValkeyClusterAndAnotherHomestead(t *testing.T) {
 	w.changeUsers(sharded, random, 100, 500)
 	followInto(halves[0].Addr, w, sharded)
 
-	w.run("what is written after a cut-over outlives a repeat of the import", func(w world) {
+	w.run("what is written before the cut-over stops it, and outlives a repeat of the import", func(w world) {
 		source, dir := valkeytest.Start(w), w.TempDir()
 		w.must(source.Set(w.Context(), "cut over", "old", 0).Err())
 		args := []string{"import", "--from", "redis://" + source.Addr, "--addr", w.addr(usWest)}
@@ -287,7 +287,7 @@ func TestDataMovesInFromAFileAValkeyClusterAndAnotherHomestead(t *testing.T) {
 		w.eventually("a write", func() error { return w.do(usWest, "SET", "cut over", "new").Err() }) // early, so that the comparison meets it
 		_, err := run.input.Write([]byte("\n"))
 		w.must(err)
-		run.expect(false, "Cut over", "another value")
+		run.expect(false, "another client has since changed").neverSaid("Cut over")
 		w.startTool(dir, args...).expect(false, "--replace would overwrite")
 		w.expectAll(usWest, "strong", "new", "cut over")
 	})

@@ -69,8 +69,10 @@ func writeJSON(out io.Writer, e *rdb.Entry, home string) error {
 	return encoder.Encode(l)
 }
 
+// date gives none later than the last that RFC 3339 has.
 func date(unixMillis int64) string {
-	return time.UnixMilli(unixMillis).UTC().Format("2006-01-02T15:04:05.000Z")
+	const endOf9999 = 253402300799999
+	return time.UnixMilli(min(unixMillis, endOf9999)).UTC().Format("2006-01-02T15:04:05.000Z")
 }
 
 type scored struct {

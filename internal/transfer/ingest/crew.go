@@ -6,40 +6,41 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/homestead-db/homestead/internal/redis/rdb"
 	"github.com/homestead-db/homestead/internal/transfer/load"
 )
 
 // A batch has as many keys as came to about batchBytes last time, within bounds.
 const firstBatch, longestBatch, batchBytes = 16, 1000, 1 << 20
 
-// A crew reads keys in batches, and hands them to some work. A key always goes to the same worker,
-// so an older reading of it is never written after a newer one.
+// A crew reads keys in batches, and hands them to some work. It knows them by their names in the cluster. A name
+// always goes to the same worker, so an older reading of it is never written after a newer one.
 type crew struct {
 	ctx     context.Context
 	fail    context.CancelCauseFunc
-	source  Source
-	work    func(ctx context.Context, items []*rdb.Item) error
+	read    reader
+	work    func(ctx context.Context, items []*reading) error
 	workers [load.Workers]worker
 	running sync.WaitGroup
 }
+
+type reader func(ctx context.Context, names [][]byte) ([]*reading, error)
 
 type worker struct {
 	mu      sync.Mutex
 	changed sync.Cond
 	order   []string
-	waiting map[string]*rdb.Item
+	waiting map[string]*reading
 	bytes   int // of the items that wait
 	// added and finished count keys, which are worked on in their order.
 	added, finished int
 }
 
-func startCrew(ctx context.Context, source Source, work func(context.Context, []*rdb.Item) error) *crew {
-	c := &crew{source: source, work: work}
+func startCrew(ctx context.Context, read reader, work func(context.Context, []*reading) error) *crew {
+	c := &crew{read: read, work: work}
 	c.ctx, c.fail = context.WithCancelCause(ctx)
 	for i := range c.workers {
 		w := &c.workers[i]
-		w.changed.L, w.waiting = &w.mu, map[string]*rdb.Item{}
+		w.changed.L, w.waiting = &w.mu, map[string]*reading{}
 		context.AfterFunc(c.ctx, func() { w.when(c.ctx, func() bool { return true }, func() {}) })
 		c.running.Go(func() { c.fail(c.run(w)) })
 	}
@@ -63,7 +64,7 @@ func (w *worker) when(ctx context.Context, ready func() bool, act func()) {
 }
 
 // add queues a key of a walk, once there is room.
-func (c *crew) add(key string, item *rdb.Item) error {
+func (c *crew) add(key string, item *reading) error {
 	w := c.workerOf(key)
 	w.when(c.ctx, func() bool { return len(w.order) < 2*longestBatch && w.bytes < batchBytes }, func() { w.add(key, item) })
 	return context.Cause(c.ctx)
@@ -77,7 +78,7 @@ func (c *crew) notice(key string) {
 
 func (c *crew) workerOf(key string) *worker { return &c.workers[xxhash.Sum64String(key)%load.Workers] }
 
-func (w *worker) add(key string, item *rdb.Item) {
+func (w *worker) add(key string, item *reading) {
 	if _, waits := w.waiting[key]; waits {
 		return
 	}
@@ -103,13 +104,13 @@ func (c *crew) drain() error {
 func (c *crew) run(w *worker) error {
 	for most := firstBatch; ; {
 		var unread [][]byte
-		var items []*rdb.Item
+		var items []*reading
 		w.when(c.ctx, func() bool { return len(w.order) > 0 }, func() { unread, items = w.take(most) })
 		if c.ctx.Err() != nil {
 			return nil
 		}
 		if len(unread) > 0 {
-			read, err := c.source.server().Read(c.ctx, unread)
+			read, err := c.read(c.ctx, unread)
 			if items = append(items, read...); err != nil {
 				return err
 			}
@@ -126,7 +127,7 @@ func (c *crew) run(w *worker) error {
 	}
 }
 
-func (w *worker) take(most int) (unread [][]byte, items []*rdb.Item) {
+func (w *worker) take(most int) (unread [][]byte, items []*reading) {
 	n := min(most, len(w.order))
 	for _, key := range w.order[:n] {
 		if item := w.waiting[key]; item == nil {

@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"cmp"
 	"context"
 	"encoding/csv"
 	"errors"
@@ -10,6 +11,7 @@ import (
 	"slices"
 	"strings"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
@@ -76,23 +78,90 @@ func (j *job) eachHome(visit func(name []byte, region string) error) error {
 	return readHomes(j.Homes, strings.Split(j.Cluster.Info["regions"], ","), visit)
 }
 
-// moveHomes comes last, as the import's own writes would draw the homes back. It moves only partitions that it brought.
+// moveHomes comes last, as the import's own writes would draw the homes back. It moves only partitions that it
+// has keys in, and none that is pinned, as a move would remove the pin.
 func (j *job) moveHomes(ctx context.Context) error {
 	if j.Homes == "" {
 		return nil
 	}
-	partitions := func(n int64) string { return strings.Replace(progress.Keys(n), "key", "partition", 1) }
-	meter, loader := progress.New(j.Out, "Moving homes", partitions, j.homes), j.Cluster.NewLoader(ctx)
-	defer meter.Stop()
-	err := j.eachHome(func(name []byte, region string) error {
-		if !j.partitions.has(name) {
-			return nil
-		}
-		meter.Add(1)
-		return loader.Do(name, load.Command{"HS.MOVE", name, region}, nil)
-	})
-	if err = errors.Join(err, loader.Flush()); err == nil {
-		meter.Done()
+	var total int64
+	eachOwn := func(visit func(name []byte, region string) error) error {
+		return j.eachHome(func(name []byte, region string) error {
+			if !j.ledger.hasPartition(name) {
+				return nil
+			}
+			return visit(name, region)
+		})
 	}
-	return err
+	if err := eachOwn(func([]byte, string) error { total++; return nil }); err != nil {
+		return err
+	}
+	partitions := func(n int64) string { return strings.Replace(progress.Keys(n), "key", "partition", 1) }
+	meter := progress.New(j.Out, "Moving homes", partitions, total)
+	defer meter.Stop()
+	movers, ctx := errgroup.WithContext(ctx)
+	movers.SetLimit(load.Workers)
+	var pinned set[string]
+	var waiting []move
+	send := func() {
+		moves := waiting
+		waiting = nil
+		movers.Go(func() error {
+			defer meter.Add(int64(len(moves)))
+			return j.move(ctx, moves, &pinned)
+		})
+	}
+	err := eachOwn(func(name []byte, region string) error {
+		if waiting = append(waiting, move{name, region}); len(waiting) == batchMoves {
+			send()
+		}
+		return context.Cause(ctx)
+	})
+	send()
+	if err = cmp.Or(movers.Wait(), err); err != nil {
+		return err
+	}
+	if meter.Done(); pinned.size() > 0 {
+		say(j.Out, "A pin keeps %s in another region than %s names: %s", partitions(pinned.size()), j.Homes, examples(pinned.all()))
+	}
+	return nil
+}
+
+const batchMoves = 256
+
+type move struct {
+	partition []byte
+	region    string
+}
+
+// move makes some moves, and notes the partitions that are pinned elsewhere.
+func (j *job) move(ctx context.Context, moves []move, pinned *set[string]) error {
+	var reads, questions, orders []load.Command
+	for _, m := range moves {
+		reads = append(reads, load.Atomically(m.partition, []any{"READ", "strong"}, load.Command{"EXISTS", m.partition}))
+		questions = append(questions, load.Command{"HS.HOME", m.partition})
+	}
+	if err := j.Cluster.RunAll(ctx, reads); err != nil { // after which this region knows of every pin so far
+		return err
+	}
+	routes, err := j.Cluster.Run(ctx, questions)
+	if err != nil {
+		return err
+	}
+	for i, m := range moves {
+		words, err := routes[i].Slice()
+		if err != nil {
+			return fmt.Errorf("finding the home of %s: %w", quote(m.partition), err)
+		}
+		route := map[any]any{}
+		for pair := range slices.Chunk(words, 2) {
+			route[pair[0]] = pair[len(pair)-1]
+		}
+		if route["pinned"] == int64(0) {
+			orders = append(orders, load.Command{"HS.MOVE", m.partition, m.region})
+		} else if route["lane"] != m.region {
+			pinned.put(string(m.partition), true)
+		}
+	}
+	return j.Cluster.RunAll(ctx, orders)
 }

@@ -1,11 +1,15 @@
 package ingest
 
 import (
+	"context"
 	"fmt"
+	"io"
+	"net"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+	"testing/synctest"
 )
 
 func write(t *testing.T, content string) string {
@@ -26,6 +30,8 @@ func TestTagsAreAdded(t *testing.T) {
 	} {
 		if got, ok := tags.apply([]byte(key)); ok != (want != "") || ok && string(got) != want {
 			t.Errorf("%s becomes %s (%v), want %q", key, got, ok, want)
+		} else if back, _ := tags.undo(got); ok && want != key && string(back) != key {
+			t.Errorf("%s is traced back to %s, want %s", got, back, key)
 		}
 	}
 	for _, bad := range []string{`cart:\d+`, `(a)(b)`, `(`} {
@@ -59,7 +65,11 @@ func TestHomesAreReadAsPeopleSaveThem(t *testing.T) {
 func TestALedgerIsForOneJobAndOutlivesATornWrite(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "state")
 	first, err := openLedger(path, "job")
-	if err != nil || first.claim([][]byte{[]byte("a")}) != nil {
+	own := func(l *ledger, key string) error {
+		l.set([]byte(key), claim{7, 8})
+		return l.flush()
+	}
+	if err != nil || own(first, "a") != nil {
 		t.Fatal(err)
 	}
 	if _, err := openLedger(path, "job"); err == nil || !strings.Contains(err.Error(), "another import") {
@@ -78,8 +88,23 @@ func TestALedgerIsForOneJobAndOutlivesATornWrite(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if owned, _ := l.owns([]byte(key), false); !owned || l.claim([][]byte{[]byte("b")}) != nil || l.close() != nil {
+		if c := l.visit([]byte(key)); !c.covers(7) || !c.covers(8) || c.covers(9) || own(l, "b") != nil || l.close() != nil {
 			t.Errorf("it has forgotten %s", key)
 		}
 	}
+}
+
+func TestALinkEndsThoughNobodyTakesItsReplies(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		near, far := net.Pipe()
+		ctx, lose := context.WithCancel(t.Context())
+		go func() {
+			_, _ = io.WriteString(far, "+PONG\r\n+PONG\r\n")
+			lose()
+			_ = far.Close()
+		}()
+		if err := (&link{Conn: near, replies: make(chan error)}).read(ctx, nil); err != io.EOF {
+			t.Errorf("it ends with %v", err)
+		}
+	})
 }

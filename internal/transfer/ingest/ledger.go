@@ -7,32 +7,63 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"sync"
 
 	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sys/unix"
+
+	"github.com/homestead-db/homestead/internal/base/partition"
 )
 
-// A ledger knows which of the cluster's keys are the import's own, and so may be replaced or deleted. Its file has a
-// line that names the job, and then eight bytes of hash for each key, written before the key is.
+// A claim has the digests that a key may have, if the import was the last to write it. They differ while a write is on its way.
+type claim struct{ before, after uint64 }
+
+// halfWritten is the claim to a key of which the import has written the first piece, and perhaps not the last.
+var halfWritten = claim{0, 1}
+
+func (c claim) made() bool { return c != claim{} }
+
+func (c claim) covers(digest uint64) bool {
+	return c == halfWritten || c.made() && (digest == c.before || digest == c.after)
+}
+
+// A ledger knows what the import has written, and so may replace or delete. Its file has a line that names the job,
+// and then records. A claim is in the file before its write is sent.
 //
-// The file is not synced. If a power cut shortens it, some keys pass for another's, and are reported.
+// Only the last record is synced. If a power cut shortens the file, some keys pass for another's, and are reported.
 type ledger struct {
 	path, job string
 	resumed   bool
-	removed   bool
+	// finished says that the verdict was given, so that no key may be written again.
+	finished bool
 
-	mu   sync.Mutex
-	file *os.File // nil until the first claim, so an import that is refused leaves none
-	// seenIn has the last walk that found each key in the source.
-	seenIn map[uint64]uint32
-	walk   uint32
+	mu        sync.Mutex
+	file      *os.File // nil until the first flush, so an import that is refused leaves none
+	unflushed []byte
+	keys      map[uint64]holding // by hash
+	// notes has the hashes of the source's ids, and of the partitions that the import has keys in.
+	notes map[uint64]struct{}
+	walk  uint32
+	found int // keys of earlier walks, in this one
 }
 
-const ledgerPrefix = "homestead import 1 "
+type holding struct {
+	claim
+	walk uint32 // the last that came to the key
+}
+
+const ledgerPrefix = "homestead import 2 "
+
+// A record is one of these bytes, a hash and a claim.
+const (
+	keyRecord, noteRecord, finishRecord = 'k', 'n', 'f'
+	recordBytes                         = 1 + 3*8
+)
 
 func openLedger(path, job string) (*ledger, error) {
-	l := &ledger{path: path, job: fmt.Sprintf("%s%016x\n", ledgerPrefix, xxhash.Sum64String(job)), seenIn: map[uint64]uint32{}}
+	l := &ledger{path: path, job: fmt.Sprintf("%s%016x\n", ledgerPrefix, xxhash.Sum64String(job)), keys: map[uint64]holding{}, notes: map[uint64]struct{}{}}
+	l.unflushed = []byte(l.job)
 	if err := l.open(0); errors.Is(err, os.ErrNotExist) {
 		return l, nil
 	} else if err != nil {
@@ -41,13 +72,15 @@ func openLedger(path, job string) (*ledger, error) {
 	if err := l.read(); err != nil {
 		return nil, errors.Join(err, l.close())
 	}
-	l.resumed = true
 	return l, nil
 }
 
 func (l *ledger) open(flags int) (err error) {
 	if l.file, err = os.OpenFile(l.path, os.O_RDWR|os.O_APPEND|flags, 0o600); err != nil {
 		return err
+	}
+	if info, err := l.file.Stat(); err != nil || !info.Mode().IsRegular() {
+		return errors.Join(fmt.Errorf("%s is not a regular file", l.path), err, l.close())
 	}
 	if err := unix.Flock(int(l.file.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
 		return errors.Join(fmt.Errorf("another import is using %s: %w", l.path, err), l.close())
@@ -57,19 +90,70 @@ func (l *ledger) open(flags int) (err error) {
 
 func (l *ledger) read() error {
 	in, line := bufio.NewReader(l.file), make([]byte, len(l.job))
-	if _, err := io.ReadFull(in, line); err != nil || string(line) != l.job {
-		return fmt.Errorf("%s is not the state of an import with this source, cluster and --tag: delete it, or give another --state", l.path)
+	if _, err := io.ReadFull(in, line); errors.Is(err, io.EOF) { // so its import was killed as it began
+		return nil
+	} else if err != nil || string(line) != l.job {
+		return fmt.Errorf("%s is not the state of an import with this source, cluster, --db, --tag and release: delete it, or give another --state", l.path)
 	}
-	for size := int64(len(line)); ; size += 8 {
-		var hash [8]byte
-		switch _, err := io.ReadFull(in, hash[:]); {
+	l.resumed, l.unflushed = true, nil
+	for size := int64(len(line)); ; size += recordBytes {
+		var record [recordBytes]byte
+		switch _, err := io.ReadFull(in, record[:]); {
 		case errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF):
 			return l.file.Truncate(size)
 		case err != nil:
 			return err
 		}
-		l.seenIn[binary.LittleEndian.Uint64(hash[:])] = 0
+		word := func(i int) uint64 { return binary.LittleEndian.Uint64(record[1+8*i:]) }
+		l.apply(record[0], word(0), claim{word(1), word(2)})
 	}
+}
+
+func (l *ledger) apply(kind byte, hash uint64, c claim) {
+	switch {
+	case kind == keyRecord && c.made():
+		l.keys[hash] = holding{c, l.walk}
+	case kind == keyRecord:
+		delete(l.keys, hash)
+	case kind == noteRecord:
+		l.notes[hash] = struct{}{}
+	case kind == finishRecord:
+		l.finished = true
+	}
+}
+
+func (l *ledger) record(kind byte, hash uint64, c claim) {
+	l.apply(kind, hash, c)
+	l.unflushed = append(l.unflushed, kind)
+	for _, word := range [...]uint64{hash, c.before, c.after} {
+		l.unflushed = binary.LittleEndian.AppendUint64(l.unflushed, word)
+	}
+}
+
+// flush writes the records so far.
+func (l *ledger) flush() error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(l.unflushed) == 0 {
+		return nil
+	}
+	if l.file == nil {
+		if err := l.open(os.O_CREATE | os.O_EXCL); err != nil {
+			return err
+		}
+	}
+	n, err := l.file.Write(l.unflushed)
+	l.unflushed = slices.Delete(l.unflushed, 0, n)
+	return err
+}
+
+// finish gives up the keys for good.
+func (l *ledger) finish() error {
+	l.record(finishRecord, 0, claim{})
+	if err := l.flush(); err != nil {
+		return err
+	}
+	return l.file.Sync()
 }
 
 func (l *ledger) close() error {
@@ -79,64 +163,83 @@ func (l *ledger) close() error {
 	return l.file.Close()
 }
 
-// remove gives up the keys, as far as any later import is concerned.
-func (l *ledger) remove() error {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.file == nil || l.removed {
-		return nil
-	}
-	l.removed = true
-	return os.Remove(l.path)
-}
+func (l *ledger) remove() error { return os.Remove(l.path) }
 
 func (l *ledger) beginWalk() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.walk++
+	l.walk, l.found = l.walk+1, 0
 }
 
-// owns reports whether a key is the import's, and whether this walk had found it already. It notes that it now has, if it does.
-func (l *ledger) owns(key []byte, found bool) (owned, seen bool) {
+// visit returns the claim to a key, and notes that this walk has come to it.
+func (l *ledger) visit(key []byte) claim {
 	hash := xxhash.Sum64(key)
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	walk, owned := l.seenIn[hash]
-	if owned && found {
-		l.seenIn[hash] = l.walk
+	h := l.keys[hash]
+	if h.made() && h.walk != l.walk {
+		l.keys[hash], l.found = holding{h.claim, l.walk}, l.found+1
 	}
-	return owned, owned && walk == l.walk
+	return h.claim
 }
 
-func (l *ledger) claim(keys [][]byte) error {
-	if len(keys) == 0 {
-		return nil
-	}
+// set replaces the claim to a key. The zero claim gives it up.
+func (l *ledger) set(key []byte, c claim) {
+	hash := xxhash.Sum64(key)
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	var out []byte
-	if l.file == nil {
-		if err := l.open(os.O_CREATE | os.O_EXCL); err != nil {
-			return err
-		}
-		out = []byte(l.job)
+	if l.keys[hash].claim != c {
+		l.record(keyRecord, hash, c)
 	}
-	for _, key := range keys {
-		hash := xxhash.Sum64(key)
-		l.seenIn[hash], out = l.walk, binary.LittleEndian.AppendUint64(out, hash)
-	}
-	_, err := l.file.Write(out)
-	return err
 }
 
-// unseen reports whether this walk has yet to find some key of the import's.
-func (l *ledger) unseen() bool {
+// unseen reports a key of the import's that this walk has not come to.
+func (l *ledger) unseen(key string) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	for _, walk := range l.seenIn {
-		if walk != l.walk {
-			return true
+	h := l.keys[xxhash.Sum64String(key)]
+	return h.made() && h.walk != l.walk
+}
+
+// progress returns how many keys of earlier walks this one has come to, and whether there are others.
+func (l *ledger) progress() (found int, unseen bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, h := range l.keys {
+		if h.walk != l.walk {
+			return l.found, true
 		}
 	}
-	return false
+	return l.found, false
+}
+
+func (l *ledger) note(hash uint64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if _, noted := l.notes[hash]; !noted {
+		l.record(noteRecord, hash, claim{})
+	}
+}
+
+func (l *ledger) noted(hash uint64) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	_, noted := l.notes[hash]
+	return noted
+}
+
+func (l *ledger) notePartition(key []byte)      { l.note(partition.Hash(partition.Of(key))) }
+func (l *ledger) hasPartition(name []byte) bool { return l.noted(partition.Hash(name)) }
+
+// serverHash is that of a text which is no partition's name, as it has a tag.
+func serverHash(id string) uint64 { return xxhash.Sum64String("{server}" + id) }
+
+func (l *ledger) noteServer(ids []string) {
+	for _, id := range ids {
+		l.note(serverHash(id))
+	}
+}
+
+func (l *ledger) knowsServer(ids []string) bool {
+	return slices.ContainsFunc(ids, func(id string) bool { return l.noted(serverHash(id)) })
 }

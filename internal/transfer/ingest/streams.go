@@ -106,10 +106,7 @@ func noticeKeys(effects []byte, notice func(string)) {
 }
 
 func (s *streams) catchUp() error {
-	now, err := s.source.Time(s.ctx)
-	if err != nil {
-		s.lose(err)
-	}
+	now := time.UnixMilli(s.source.Clock().Latest())
 	for i, began := 0, time.Now(); i < len(s.complete) && s.ctx.Err() == nil; {
 		if s.complete[i].Load() >= now.UnixMicro() {
 			i++

@@ -40,3 +40,23 @@ func (t Tags) apply(key []byte) (name []byte, ok bool) {
 	}
 	return key, true
 }
+
+// nameOf is apply for a key that keeps its name if it can have no other.
+func (t Tags) nameOf(key string) string {
+	if name, ok := t.apply([]byte(key)); ok && len(name) != len(key) {
+		return string(name)
+	}
+	return key
+}
+
+// undo returns the one other key that would be given a name, if there is one.
+func (t Tags) undo(name []byte) (key []byte, ok bool) {
+	tag := partition.Of(name)
+	if len(t) == 0 || len(tag) == len(name) {
+		return nil, false
+	}
+	brace := bytes.IndexByte(name, '{')
+	key = slices.Concat(name[:brace], tag, name[brace+len(tag)+2:])
+	again, ok := t.apply(key)
+	return key, ok && bytes.Equal(again, name)
+}

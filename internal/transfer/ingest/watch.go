@@ -16,65 +16,78 @@ import (
 	"github.com/homestead-db/homestead/internal/transfer/load"
 )
 
-// silenceTime is how long a primary may take to answer, before its notices are taken to be lost.
-const silenceTime = 30 * time.Second
+const (
+	// silenceTime is how long a primary may take to answer, before its notices are taken to be lost.
+	silenceTime = 30 * time.Second
+	// pingTime keeps a link from being idle for a second, which is the shortest timeout that a server can have.
+	pingTime = 300 * time.Millisecond
+)
 
 // changes is a running subscription to the names of the keys that change in a source.
 type changes interface {
-	// catchUp returns once every change so far has been noticed, or says why some may have been missed.
+	// catchUp returns once every notice so far has arrived, or says why some may have been missed.
 	catchUp() error
 	stop()
 }
 
-func (j *job) watch(ctx context.Context, notice func(key string)) (changes, error) {
-	if source := j.Source.server(); source.IsHomestead() {
-		return startStreams(ctx, source, notice)
+// watch returns one that hears nothing, unless the import follows.
+func (p *pass) watch(ctx context.Context) (w changes, err error) {
+	switch source := p.source.server(); {
+	case p.CutOver == nil:
+		return startWatch(ctx, nil, nil)
+	case source.IsHomestead():
+		err = load.Retry(ctx, func() (err error) {
+			w, err = startStreams(ctx, source, p.notice)
+			return err
+		})
+		return w, err
 	}
-	return startWatch(ctx, j.Source.server(), notice)
+	var changed error
+	err = load.Retry(ctx, func() (err error) {
+		if w, err = startWatch(ctx, p.parts, p.notice); err != nil {
+			if _, changed = p.resurvey(ctx); changed != nil {
+				return nil
+			}
+		}
+		return err
+	})
+	if errors.As(err, new(load.Refusal)) {
+		err = fmt.Errorf("following needs CLIENT TRACKING, of Redis 6 or later, and the source says: %w", err)
+	}
+	return w, cmp.Or(changed, err)
 }
 
-// A watch hears of every key that changes on a source's primaries. It uses their CLIENT TRACKING, which needs no change
+// A watch hears of the keys that change on a source's primaries. It uses their CLIENT TRACKING, which needs no change
 // to their settings, and costs them no fork, as a replica's link would.
 type watch struct {
-	source    *load.Server
-	primaries []string
-	links     []*link
+	links []*link
 	// ctx ends once notices may have been missed.
 	ctx     context.Context
 	lose    context.CancelCauseFunc
-	reading sync.WaitGroup
+	running sync.WaitGroup
 }
 
 type link struct {
 	net.Conn
+	asking  sync.Mutex
 	replies chan error
 }
 
-func primariesOf(ctx context.Context, s *load.Server) (clients []*redis.Client, addrs []string, err error) {
-	clients, err = s.Primaries(ctx)
-	for _, c := range clients {
-		addrs = append(addrs, c.Options().Addr)
-	}
-	return clients, addrs, err
-}
-
-func startWatch(ctx context.Context, source *load.Server, notice func(key string)) (*watch, error) {
-	clients, addrs, err := primariesOf(ctx, source)
-	w := &watch{source: source, primaries: addrs}
+func startWatch(ctx context.Context, parts []*load.Part, notice func(key string)) (changes, error) {
+	w := new(watch)
 	w.ctx, w.lose = context.WithCancelCause(ctx)
-	for i := 0; i < len(clients) && err == nil; i++ {
-		err = w.connect(clients[i].Options(), notice)
-	}
-	if err != nil {
-		w.stop()
-		return nil, err
+	for _, part := range parts {
+		if err := w.connect(part.Client.Options(), notice); err != nil {
+			w.stop()
+			return nil, err
+		}
 	}
 	return w, nil
 }
 
 func (w *watch) stop() {
 	w.lose(nil)
-	w.reading.Wait()
+	w.running.Wait()
 }
 
 func (w *watch) connect(o *redis.Options, notice func(string)) error {
@@ -82,10 +95,10 @@ func (w *watch) connect(o *redis.Options, notice func(string)) error {
 	if err != nil {
 		return err
 	}
-	l := &link{conn, make(chan error, 1)}
+	l := &link{Conn: conn, replies: make(chan error)}
 	context.AfterFunc(w.ctx, func() { _ = conn.Close() })
 	w.links = append(w.links, l)
-	w.reading.Go(func() { w.lose(fmt.Errorf("%s: %w", o.Addr, l.read(notice))) })
+	w.running.Go(func() { w.lose(fmt.Errorf("%s: %w", o.Addr, l.read(w.ctx, notice))) })
 	hello := []string{"HELLO", "3"}
 	if o.Password != "" {
 		hello = append(hello, "AUTH", cmp.Or(o.Username, "default"), o.Password)
@@ -93,18 +106,20 @@ func (w *watch) connect(o *redis.Options, notice func(string)) error {
 	if err := w.ask(l, hello...); err != nil {
 		return err
 	}
-	return w.ask(l, "CLIENT", "TRACKING", "ON", "BCAST")
+	if err := w.ask(l, "CLIENT", "TRACKING", "ON", "BCAST"); err != nil {
+		return err
+	}
+	w.running.Go(func() {
+		for load.Pause(w.ctx, pingTime) == nil {
+			_ = w.ask(l, "PING") // a refusal, as during a long script, loses no notice
+		}
+	})
+	return nil
 }
 
-// A refusal is an error reply, which sending again will not change.
-type refusal string
-
-func (r refusal) Error() string { return string(r) }
-
-// RedisError marks it as a reply.
-func (refusal) RedisError() {}
-
 func (w *watch) ask(l *link, words ...string) error {
+	l.asking.Lock()
+	defer l.asking.Unlock()
 	if _, err := l.Write(resp.AppendCommand(nil, words...)); err != nil {
 		w.lose(err)
 	}
@@ -118,8 +133,14 @@ func (w *watch) ask(l *link, words ...string) error {
 	return context.Cause(w.ctx)
 }
 
-func (l *link) read(notice func(string)) error {
+func (l *link) read(ctx context.Context, notice func(string)) error {
 	const readBytes = 64 << 10
+	answer := func(err error) {
+		select {
+		case l.replies <- err:
+		case <-ctx.Done():
+		}
+	}
 	for buf := []byte(nil); ; {
 		v, size, err := resp.ParseReply(buf)
 		switch buf = buf[size:]; {
@@ -132,9 +153,9 @@ func (l *link) read(notice func(string)) error {
 				return err
 			}
 		case v.IsError():
-			l.replies <- refusal("following needs CLIENT TRACKING, of Redis 6 or later, and the source says: " + string(v.Bytes))
+			answer(load.Refusal(v.Bytes))
 		case v.Kind != resp.Push:
-			l.replies <- nil
+			answer(nil)
 		case string(v.Next().Bytes) == "invalidate":
 			keys := v.Next()
 			if keys.Kind == resp.Null {
@@ -149,11 +170,6 @@ func (l *link) read(notice func(string)) error {
 
 // catchUp pings twice, as a server sends notices at the end of a round of its clients, which may be after that round's replies.
 func (w *watch) catchUp() error {
-	if _, now, err := primariesOf(w.ctx, w.source); err != nil {
-		w.lose(err)
-	} else if !slices.Equal(now, w.primaries) {
-		w.lose(errors.New("the source has other primaries than it had"))
-	}
 	for _, l := range slices.Concat(w.links, w.links) {
 		if err := w.ask(l, "PING"); err != nil {
 			w.lose(err)

@@ -1,45 +1,16 @@
 package load
 
 import (
-	"context"
-	"crypto/rand"
-	"fmt"
 	"iter"
 	"slices"
 	"strconv"
 
-	"github.com/redis/go-redis/v9"
-
-	"github.com/homestead-db/homestead/internal/redis/command"
 	"github.com/homestead-db/homestead/internal/redis/rdb"
 )
 
 // A piece of a key stays under the size from which a write has to wait for its turn on a link. Each member
 // counts for memberBytes more, which also keeps it far from the limit on work.
 const pieceBytes, memberBytes = 200 << 10, 64
-
-// Obstacle says why Homestead cannot store a key, if it cannot.
-func Obstacle(e *rdb.Entry) string {
-	longest, longestName := len(e.Text), 0
-	for _, m := range e.Members {
-		longest, longestName = max(longest, len(m.Name), len(m.Value)), max(longestName, len(m.Name))
-		if len(m.Name)+len(m.Value) > command.MaxValueBytes+command.MaxValueBytes/2 {
-			return "a field and its value of over 12 MiB together"
-		}
-	}
-	if e.Type == rdb.Stream && slices.ContainsFunc(e.Stream.Entries, func(e rdb.StreamEntry) bool { return entryBytes(e) > command.MaxValueBytes }) {
-		return "a stream's entry of over 8 MiB"
-	}
-	switch {
-	case len(e.Key) > command.MaxKeyBytes:
-		return "a name of over 64 KiB"
-	case longest > command.MaxValueBytes:
-		return "a string or a member of over 8 MiB"
-	case e.Type == rdb.SortedSet && longestName > command.MaxKeyBytes:
-		return "a sorted set's member of over 64 KiB"
-	}
-	return ""
-}
 
 func sizeOfMember(m rdb.Member) int { return memberBytes + len(m.Name) + len(m.Value) }
 
@@ -82,26 +53,44 @@ func runs[T any](items []T, size func(T) int) iter.Seq[[]T] {
 	}
 }
 
+func sizeOfCommand(c Command) (bytes int) {
+	for _, word := range c {
+		text, _ := word.([]byte)
+		bytes += memberBytes/2 + len(text)
+	}
+	return bytes
+}
+
+// whole reports whether one RESTORE will do for a value.
+func whole(v *rdb.Value) bool { return v.Type == rdb.String || Size(v) <= pieceBytes && v.Portable() }
+
+// Head returns what a key is after the first of an entry's pieces. For most that is the entry itself.
+func Head(e *rdb.Entry) *rdb.Entry {
+	if whole(&e.Value) {
+		return e
+	}
+	head := &rdb.Entry{Key: e.Key, Value: rdb.Value{Type: e.Type}}
+	if e.Type == rdb.Stream {
+		head.Stream = new(rdb.StreamValue)
+	}
+	for head.Members = range runs(e.Members, sizeOfMember) {
+		break
+	}
+	return head
+}
+
 // Pieces returns the commands that replace a key with an entry, in Homestead or in Valkey. Each piece is small enough
 // for one transaction. Most keys have one piece, of one command.
-func Pieces(e *rdb.Entry) (pieces [][]Command) {
-	restore := func(v rdb.Value, expiresAt int64) []Command {
-		return []Command{{"RESTORE", e.Key, expiresAt, rdb.AppendPayload(nil, &v), "REPLACE", "ABSTTL"}}
+func Pieces(e *rdb.Entry) [][]Command {
+	head := Head(e)
+	pieces := [][]Command{{{"RESTORE", e.Key, head.ExpiresAt, rdb.AppendPayload(nil, &head.Value), "REPLACE", "ABSTTL"}}}
+	if head == e {
+		return pieces
+	} else if e.Type == rdb.Stream {
+		pieces = slices.AppendSeq(pieces, runs(streamCommands(e.Key, e.Stream), sizeOfCommand))
 	}
-	switch {
-	case e.Type == rdb.String || Size(&e.Value) <= pieceBytes:
-		return [][]Command{restore(e.Value, e.ExpiresAt)}
-	case e.Type == rdb.Stream:
-		pieces = append(pieces, restore(rdb.Value{Type: rdb.Stream, Stream: new(rdb.StreamValue)}, 0))
-		pieces = append(pieces, streamPieces(e.Key, e.Stream)...)
-	default:
-		for members := range runs(e.Members, sizeOfMember) {
-			if len(pieces) == 0 {
-				pieces = append(pieces, restore(rdb.Value{Type: e.Type, Members: members}, 0))
-			} else {
-				pieces = append(pieces, []Command{addMembers(e, members)})
-			}
-		}
+	for members := range runs(e.Members[len(head.Members):], sizeOfMember) {
+		pieces = append(pieces, []Command{addMembers(e, members)})
 	}
 	if e.ExpiresAt != 0 { // last, or the key could expire halfway, and the rest of it stay for good
 		pieces = append(pieces, []Command{{"PEXPIREAT", e.Key, e.ExpiresAt}})
@@ -122,44 +111,51 @@ func addMembers(e *rdb.Entry, members []rdb.Member) Command {
 	return c
 }
 
-// streamPieces fills an empty stream. Only an entry that exists can be claimed, so one that is pending although
-// it was deleted is added too, and deleted again. That is done by trimming where it can be, as XDEL leaves a trace.
-func streamPieces(key []byte, s *rdb.StreamValue) (pieces [][]Command) {
-	entries, deleted := slices.Clone(s.Entries), []rdb.ID(nil)
+// gone returns, in their order, the entries that are pending although the stream no longer has them: those
+// before its first entry, and the others.
+func gone(s *rdb.StreamValue) (trimmed, deleted []rdb.ID) {
 	for _, g := range s.Groups {
 		for _, p := range g.Pending {
-			if _, found := slices.BinarySearchFunc(s.Entries, p.ID, func(e rdb.StreamEntry, id rdb.ID) int { return e.ID.Compare(id) }); !found {
+			switch i, found := slices.BinarySearchFunc(s.Entries, p.ID, func(e rdb.StreamEntry, id rdb.ID) int { return e.ID.Compare(id) }); {
+			case found:
+			case i == 0:
+				trimmed = append(trimmed, p.ID)
+			default:
 				deleted = append(deleted, p.ID)
 			}
 		}
 	}
+	slices.SortFunc(trimmed, rdb.ID.Compare)
 	slices.SortFunc(deleted, rdb.ID.Compare)
-	deleted = slices.Compact(deleted)
-	for _, id := range deleted {
+	return slices.Compact(trimmed), slices.Compact(deleted)
+}
+
+// streamCommands fills an empty stream. Only an entry that exists can be claimed, so one that is pending although
+// it is gone is added too, and deleted again. That is done by trimming where it can be, as XDEL leaves a trace.
+func streamCommands(key []byte, s *rdb.StreamValue) (all []Command) {
+	entries := slices.Clone(s.Entries)
+	trimmed, deleted := gone(s)
+	for _, id := range slices.Concat(trimmed, deleted) {
 		entries = append(entries, rdb.StreamEntry{ID: id, Fields: [][]byte{{}, {}}})
 	}
 	slices.SortFunc(entries, func(a, b rdb.StreamEntry) int { return a.ID.Compare(b.ID) })
-	for run := range runs(entries, entryBytes) {
-		var piece []Command
-		for _, e := range run {
-			add := Command{"XADD", key, e.ID.String()}
-			for _, word := range e.Fields {
-				add = append(add, word)
-			}
-			piece = append(piece, add)
+	for _, e := range entries {
+		add := Command{"XADD", key, e.ID.String()}
+		for _, word := range e.Fields {
+			add = append(add, word)
 		}
-		pieces = append(pieces, piece)
+		all = append(all, add)
 	}
-	rest := groupCommands(key, s.Groups)
+	// Redis 8 lets no group have read more entries than were added.
+	all = append(all, Command{"XSETID", key, s.LastID.String(), "ENTRIESADDED", max(s.EntriesAdded, uint64(len(entries)))})
+	all = append(all, groupCommands(key, s.Groups)...)
+	for i := range trimmed {
+		all = append(all, Command{"XTRIM", key, "MAXLEN", len(entries) - i - 1})
+	}
 	for _, id := range deleted {
-		if len(s.Entries) == 0 || id.Compare(s.Entries[0].ID) < 0 {
-			rest = append(rest, Command{"XTRIM", key, "MINID", id.Next().String()})
-		} else {
-			rest = append(rest, Command{"XDEL", key, id.String()})
-		}
+		all = append(all, Command{"XDEL", key, id.String()})
 	}
-	rest = append(rest, Command{"XSETID", key, s.LastID.String(), "ENTRIESADDED", s.EntriesAdded, "MAXDELETEDID", s.MaxDeletedID.String()})
-	return slices.AppendSeq(pieces, slices.Chunk(rest, 500))
+	return append(all, Command{"XSETID", key, s.LastID.String(), "ENTRIESADDED", s.EntriesAdded, "MAXDELETEDID", s.MaxDeletedID.String()})
 }
 
 func groupCommands(key []byte, groups []rdb.Group) (all []Command) {
@@ -175,46 +171,4 @@ func groupCommands(key []byte, groups []rdb.Group) (all []Command) {
 		}
 	}
 	return all
-}
-
-// Write replaces different keys of a Homestead with entries. One that has no type deletes its key.
-func (s *Server) Write(ctx context.Context, entries []*rdb.Entry) error {
-	keys := make([][][]Command, len(entries))
-	for i, e := range entries {
-		if keys[i] = [][]Command{{{"DEL", e.Key}}}; e.Type != 0 {
-			keys[i] = Pieces(e)
-		}
-	}
-	for step := 0; ; step++ {
-		var commands []Command
-		for i, pieces := range keys {
-			if len(pieces) == 1 && step == 0 {
-				commands = append(commands, pieces[0][0])
-			} else if step < len(pieces) { // which must not run twice
-				commands = append(commands, Atomically(entries[i].Key, []any{"ONCE", rand.Text()}, pieces[step]...))
-			}
-		}
-		if len(commands) == 0 {
-			return nil
-		}
-		if err := s.RunAll(ctx, commands); err != nil {
-			return err
-		}
-	}
-}
-
-// RunAll is Run for commands that must all succeed.
-func (s *Server) RunAll(ctx context.Context, commands []Command) error {
-	replies, err := s.Run(ctx, commands)
-	for i := 0; i < len(replies) && err == nil; i++ {
-		err = succeeded(replies[i])
-	}
-	return err
-}
-
-func succeeded(write *redis.Cmd) error {
-	if write.Err() != nil {
-		return fmt.Errorf("writing %.100q: %w", write.Args()[1], write.Err())
-	}
-	return nil
 }

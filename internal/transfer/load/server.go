@@ -29,14 +29,13 @@ type Server struct {
 	Options redis.Options
 	// Info is what INFO gave there.
 	Info map[string]string
-	// Strong has a Homestead answer reads at their homes, so that they show every confirmed write.
-	Strong bool
 
 	seed    *redis.Client
 	cluster *redis.ClusterClient // nil for a standalone server
 	// nodes are the seed, and a Homestead's other nodes. Any of them answers for all keys.
 	nodes []*redis.Client
 	turn  atomic.Uint32
+	clock atomic.Pointer[Clock]
 }
 
 // Dial connects to a server, and to its peers if it is part of a cluster.
@@ -51,22 +50,34 @@ func Dial(ctx context.Context, o redis.Options) (*Server, error) {
 		if err != nil {
 			return nil, errors.Join(fmt.Errorf("%s: %w", o.Addr, err), s.Close())
 		}
-		for line := range strings.Lines(text) {
-			name, value, _ := strings.Cut(strings.TrimSpace(line), ":")
-			s.Info[name] = value
-		}
+		addFields(s.Info, text)
 	}
 	if s.Info["cluster_enabled"] == "1" {
 		s.cluster = redis.NewClusterClient(&redis.ClusterOptions{
 			Addrs: []string{o.Addr}, Username: o.Username, Password: o.Password, TLSConfig: o.TLSConfig, ClientName: o.ClientName,
 			Protocol: o.Protocol, MaxRetries: -1, DialerRetries: 1, ReadTimeout: o.ReadTimeout, WriteTimeout: o.WriteTimeout,
 			PoolSize: o.PoolSize, ContextTimeoutEnabled: true, DisableRoutingPolicies: true,
+			NewClient: func(node *redis.Options) *redis.Client {
+				node.DB = o.DB // Valkey 9 has databases in a cluster too
+				return redis.NewClient(node)
+			},
 		})
 	}
 	if s.IsHomestead() {
 		s.findNodes(ctx)
+		if !strings.HasSuffix(o.Addr, ":"+s.Info["tcp_port"]) { // so it may be a cluster port, where a node counts only its own keys
+			s.turn.Store(1)
+		}
 	}
 	return s, nil
+}
+
+// addFields adds those of a reply to INFO.
+func addFields(fields map[string]string, text string) {
+	for line := range strings.Lines(text) {
+		name, value, _ := strings.Cut(strings.TrimSpace(line), ":")
+		fields[name] = value
+	}
 }
 
 func (s *Server) findNodes(ctx context.Context) {
@@ -94,26 +105,6 @@ func (s *Server) Close() (err error) {
 		err = errors.Join(err, node.Close())
 	}
 	return err
-}
-
-// Primaries returns a client for each node that serves some keys.
-func (s *Server) Primaries(ctx context.Context) (all []*redis.Client, err error) {
-	if s.cluster == nil {
-		return []*redis.Client{s.seed}, nil
-	}
-	found := make(chan *redis.Client)
-	go func() {
-		defer close(found)
-		err = s.cluster.ForEachMaster(ctx, func(_ context.Context, node *redis.Client) error {
-			found <- node
-			return nil
-		})
-	}()
-	for node := range found {
-		all = append(all, node)
-	}
-	slices.SortFunc(all, func(a, b *redis.Client) int { return strings.Compare(a.Options().Addr, b.Options().Addr) })
-	return all, err
 }
 
 // A Command is the words of one. The second is a key.
@@ -167,11 +158,21 @@ func Retry(ctx context.Context, attempt func() error) error {
 	}
 }
 
+// A Refusal is an error that trying again will not change.
+type Refusal string
+
+func (r Refusal) Error() string { return string(r) }
+
+// RedisError marks it as an answer.
+func (Refusal) RedisError() {}
+
 // passing reports an error that is no answer, but a failure of the moment.
 func passing(err error) bool {
 	var reply redis.Error
 	if !errors.As(err, &reply) {
 		return err != nil
+	} else if strings.Contains(reply.Error(), replyOutgrowsLink) {
+		return false
 	}
 	return slices.ContainsFunc(
 		[]string{"TRYAGAIN", "UNKNOWN ", "LOADING", "MOVED ", "ASK ", "CLUSTERDOWN", "MASTERDOWN", "BUSY ", "ERR max number of clients"},
@@ -190,12 +191,7 @@ func (b *backoff) wait(ctx context.Context, cause error) error {
 		return fmt.Errorf("no answer for %s: %w", patience, cause)
 	}
 	b.pause = min(max(2*b.pause, leastPause), longestPause)
-	select {
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	case <-time.After(b.pause):
-		return nil
-	}
+	return Pause(ctx, b.pause)
 }
 
 // Atomically returns the HS.DO that runs commands in the partition of a key, with options.

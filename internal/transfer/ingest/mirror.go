@@ -1,0 +1,262 @@
+package ingest
+
+import (
+	"context"
+	"slices"
+
+	"github.com/homestead-db/homestead/internal/redis/rdb"
+	"github.com/homestead-db/homestead/internal/transfer/load"
+)
+
+// This file decides what happens to each key. The check, the copy and the comparison all go through it.
+
+// What is wrong with a key, beside what it lacks.
+const (
+	badTag   = "braces that keep --tag from giving it that tag"
+	sameName = "the same name as another key, once tags are added"
+	taken    = "a name that the cluster already has, which --replace would overwrite"
+	altered  = "a copy that another client has since changed in the cluster, which --replace would overwrite"
+	busy     = "a name that another client keeps writing to in the cluster"
+
+	cannotBeImported = "These cannot be imported:"
+)
+
+// A reading is what the source has for one name in the cluster.
+type reading struct {
+	name []byte
+	*load.Item
+	// rival is the other key that would get the name, if there could be one.
+	rival *load.Item
+}
+
+// read asks a running source about some names. Of two keys that would share one, that which has it already keeps it.
+func (p *pass) read(ctx context.Context, names [][]byte) ([]*reading, error) {
+	var keys [][]byte
+	twins := make([]bool, len(names))
+	for i, name := range names {
+		var untagged []byte
+		keys = append(keys, name)
+		if untagged, twins[i] = p.Tags.undo(name); twins[i] {
+			keys = append(keys, untagged)
+		}
+	}
+	items, err := p.source.server().Read(ctx, keys)
+	if err != nil {
+		return nil, err
+	}
+	readings := make([]*reading, len(names))
+	for i, name := range names {
+		r := &reading{name: name, Item: items[0]}
+		if readings[i], items = r, items[1:]; twins[i] {
+			if r.rival, items = items[0], items[1:]; !r.Exists() {
+				r.Item, r.rival = r.rival, r.Item
+			}
+		}
+	}
+	return readings, nil
+}
+
+// A task is a name in the cluster, and what it should hold.
+type task struct {
+	key   []byte // in the source
+	want  *rdb.Entry
+	doubt int64 // of its expiry
+	claim claim
+	// change is what it takes.
+	change load.Change
+}
+
+// admit leaves out the keys that Homestead cannot hold, whose names are then not touched. It returns tasks for the others.
+func (p *pass) admit(readings []*reading) (tasks []*task) {
+	now, comparison := p.Cluster.Clock().Earliest(), p.comparison.Load()
+	for _, r := range readings {
+		if comparison.count(r.Item, r.rival); r.rival != nil && r.rival.Exists() {
+			p.leftOut.set(r.rival.Key, sameName)
+		} else if r.rival != nil {
+			p.leftOut.set(r.rival.Key, "")
+		}
+		t := &task{key: r.Key, want: &rdb.Entry{Key: r.name}, doubt: r.Doubt, claim: p.ledger.visit(r.name)}
+		obstacle := string(r.Lacks)
+		if _, ok := p.Tags.apply(r.Key); r.Lacks == load.Feed { // which the new cluster makes for itself
+			obstacle = ""
+		} else if r.Exists() && !ok {
+			obstacle = badTag
+		} else if r.Type != 0 {
+			t.want.ExpiresAt, t.want.Value = r.ExpiresAt, r.Value
+			postpone(t.want, p.shift)
+			obstacle = load.Fit(t.want, now)
+		}
+		switch {
+		case obstacle != "" && t.claim.made():
+			p.leftOut.set(r.Key, obstacle+", of which the cluster keeps an earlier copy")
+		case obstacle != "" || t.want.Type == 0 && !t.claim.made():
+			p.leftOut.set(r.Key, obstacle)
+		case comparison != nil && p.Skip && t.want.Type != 0 && p.leftOut.has(r.Key):
+			// It stays out. Or else fields that expire would keep making new keys to copy.
+		default:
+			tasks = append(tasks, t)
+		}
+	}
+	return tasks
+}
+
+// postpone moves all of an entry's dates.
+func postpone(e *rdb.Entry, millis int64) {
+	move := func(at *int64) {
+		if *at > 0 {
+			*at = load.Later(*at, millis)
+		}
+	}
+	if move(&e.ExpiresAt); e.Type != rdb.Stream {
+		return
+	}
+	for _, g := range e.Stream.Groups {
+		for i := range g.Pending {
+			move(&g.Pending[i].DeliveredAt)
+		}
+		for i := range g.Consumers {
+			move(&g.Consumers[i].SeenAt)
+			move(&g.Consumers[i].ActiveAt)
+		}
+	}
+}
+
+// plan reads the tasks' names at their homes. It returns those that need a change which the import may make.
+func (p *pass) plan(ctx context.Context, tasks []*task) (open []*task, err error) {
+	names := make([][]byte, len(tasks))
+	for i, t := range tasks {
+		names[i] = t.want.Key
+	}
+	items, err := p.Cluster.Read(ctx, names)
+	for i := 0; i < len(tasks) && err == nil; i++ {
+		t, got, obstacle := tasks[i], items[i], ""
+		own := !got.Exists() || got.Lacks == "" && t.claim.covers(got.Digest())
+		switch {
+		case !own && t.want.Type == 0 && p.Replace: // which allows overwriting, and not deleting
+		case got.Lacks != "":
+			obstacle = string(got.Lacks) + " in the cluster"
+		case own || p.Replace:
+			t.change, open = load.Change{From: got, To: t.want}, append(open, t)
+		case !t.claim.made():
+			obstacle = taken
+		case t.difference(got) != "":
+			obstacle = altered
+		}
+		p.leftOut.set(t.key, obstacle)
+	}
+	return open, err
+}
+
+// difference says how a key of the cluster is not what it should be, if it is not.
+func (t *task) difference(got *load.Item) string {
+	// An expiry that is in doubt was written late, by as long as its reading took.
+	const latestMillis = 5000
+	switch late := got.ExpiresAt - t.want.ExpiresAt; {
+	case got.Type == 0 && t.want.Type != 0:
+		return "no copy in the cluster"
+	case got.Type != 0 && t.want.Type == 0:
+		return "no original in the source"
+	case !t.want.Equal(&got.Value):
+		return "another value"
+	case late != 0 && (t.doubt == 0 || late < -t.doubt || late > latestMillis):
+		return "another time to live"
+	}
+	return ""
+}
+
+// mirror makes the cluster's keys what the readings are.
+func (p *pass) mirror(ctx context.Context, readings []*reading) error {
+	const attempts = 5
+	var planned, unplanned []*task
+	for _, t := range p.admit(readings) {
+		if t.claim.made() || p.leftOut.has(t.key) || p.comparison.Load() != nil {
+			unplanned = append(unplanned, t)
+		} else { // The name is most likely free, and its home will say if not.
+			t.change, planned = load.Change{From: &load.Item{Entry: rdb.Entry{Key: t.want.Key}}, To: t.want}, append(planned, t)
+		}
+	}
+	for range attempts {
+		more, err := p.plan(ctx, unplanned)
+		if err != nil {
+			return err
+		}
+		if unplanned, err = p.apply(ctx, append(planned, more...)); err != nil || len(unplanned) == 0 {
+			return err
+		}
+		planned = nil
+	}
+	for _, t := range unplanned {
+		p.leftOut.set(t.key, busy)
+	}
+	return nil
+}
+
+// apply makes the changes of some tasks, and returns those that met another client's.
+func (p *pass) apply(ctx context.Context, tasks []*task) (refused []*task, err error) {
+	soon := p.Cluster.Clock().Latest() + 2*load.ClockSlackMillis
+	tasks = slices.DeleteFunc(tasks, func(t *task) bool {
+		got := t.change.From
+		how := t.difference(got)
+		expiry := max(t.want.ExpiresAt, got.ExpiresAt)
+		if how == "" {
+			p.settle(&got.Entry)
+		} else if expiredOnOneSide := (t.want.Type == 0 || got.Type == 0) && expiry != 0 && expiry < soon; !expiredOnOneSide {
+			p.comparison.Load().differs(t.want.Key, how)
+		}
+		return how == ""
+	})
+	if deletes := func(t *task) bool { return t.want.Type == 0 }; slices.ContainsFunc(tasks, deletes) {
+		if sure, err := p.confirm(ctx); err != nil {
+			return nil, err
+		} else if !sure { // so they are for the next pass
+			tasks = slices.DeleteFunc(tasks, deletes)
+		}
+	}
+	changes := make([]*load.Change, len(tasks))
+	for i, t := range tasks {
+		p.ledger.set(t.want.Key, claim{t.change.From.Digest(), load.Head(t.want).Digest()})
+		if changes[i] = &t.change; p.Replace && t.want.Type != 0 {
+			t.change.From = nil
+		}
+	}
+	record := func() error {
+		for _, t := range tasks {
+			if t.change.Done {
+				p.settle(t.want)
+			} else if t.change.Begun {
+				p.ledger.set(t.want.Key, halfWritten)
+			} else {
+				p.ledger.set(t.want.Key, t.claim)
+			}
+		}
+		return p.ledger.flush()
+	}
+	if err := p.ledger.flush(); err != nil || len(tasks) == 0 {
+		return nil, err
+	}
+	if err := p.Cluster.Write(ctx, changes, record); err != nil {
+		return nil, err
+	}
+	for _, t := range tasks {
+		if t.change.Begun { // If it is not done too, what is there will count as altered.
+			p.settle(t.want)
+			p.written.Add(1)
+		}
+		if !t.change.Done {
+			t.claim, refused = p.ledger.visit(t.want.Key), append(refused, t)
+		}
+	}
+	return refused, p.ledger.flush()
+}
+
+// settle records that the import has made a key so.
+func (j *job) settle(e *rdb.Entry) {
+	if e.Type == 0 {
+		j.ledger.set(e.Key, claim{})
+		return
+	}
+	digest := e.Digest()
+	if j.ledger.set(e.Key, claim{digest, digest}); j.Homes != "" {
+		j.ledger.notePartition(e.Key)
+	}
+}

@@ -1,0 +1,159 @@
+package ingest
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/homestead-db/homestead/internal/base/progress"
+	"github.com/homestead-db/homestead/internal/transfer/load"
+)
+
+// A pass is work on a source that stays the same in all but its keys: its processes, its slots and its clock.
+type pass struct {
+	*job
+	parts, clusterParts []*load.Part
+	crew                *crew
+	// comparison is the one under way, if any.
+	comparison atomic.Pointer[comparison]
+	written    atomic.Int64
+
+	confirming sync.Mutex
+	// confirmedAt is when the last survey began that found the source the same.
+	confirmedAt time.Time
+	// changed says that one has not.
+	changed atomic.Bool
+}
+
+func (j *job) beginPass(ctx context.Context) (p *pass, err error) {
+	p = &pass{job: j}
+	if p.parts, err = j.source.survey(ctx, j.waiting("the source")); err != nil {
+		return nil, err
+	}
+	if p.clusterParts, err = j.Cluster.Survey(ctx, j.waiting("the cluster")); err != nil {
+		return nil, err
+	}
+	if lead := j.lead(); lead != j.shift {
+		j.shift = lead
+		say(j.Out, "The source's clock differs from the cluster's, so expiries are moved by %v. Each key keeps the time that it has left.",
+			(time.Duration(lead) * time.Millisecond).Round(time.Second/10))
+	}
+	return p, nil
+}
+
+func (j *job) lead() int64 {
+	if s := j.source.server(); s != nil {
+		return j.Cluster.Clock().Lead(s.Clock(), j.shift)
+	}
+	return 0
+}
+
+// waiting returns a function that tells of a wait, once it has lasted, and now and then from there on.
+func (j *job) waiting(what string) func(error) {
+	next := time.Now().Add(time.Second)
+	return func(cause error) {
+		if time.Now().After(next) {
+			say(j.Out, "Waiting for %s: %v", what, cause)
+			next = time.Now().Add(10 * time.Second)
+		}
+	}
+}
+
+// resurvey returns the source's parts, once those can be trusted, unless the pass has been disturbed.
+func (p *pass) resurvey(ctx context.Context) ([]*load.Part, error) {
+	parts, err := p.source.survey(ctx, p.waiting("the source"))
+	if err == nil && (p.changed.Load() || !load.Same(parts, p.parts)) {
+		p.changed.Store(true)
+		return nil, disturbance{load.ErrChanged}
+	}
+	return parts, err
+}
+
+// confirm reports whether all that has been read so far came from the source as the pass knows it. Callers share a survey.
+func (p *pass) confirm(ctx context.Context) (bool, error) {
+	const leastInterval = 100 * time.Millisecond
+	called := time.Now()
+	p.confirming.Lock()
+	defer p.confirming.Unlock()
+	if p.changed.Load() || p.confirmedAt.After(called) {
+		return !p.changed.Load(), nil
+	}
+	if err := load.Pause(ctx, leastInterval-time.Since(p.confirmedAt)); err != nil {
+		return false, err
+	}
+	began := time.Now()
+	if _, err := p.resurvey(ctx); p.changed.Load() {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	p.confirmedAt = began
+	return true, nil
+}
+
+// walk gives the crew every key of the source, and all others that the import knows of, and waits for it.
+func (p *pass) walk(label string) error {
+	c := p.crew
+	total, unit, err := p.source.size(c.ctx, p.parts)
+	if err != nil {
+		return err
+	}
+	meter := progress.New(p.Out, label, unit, total)
+	defer meter.Stop()
+	p.ledger.beginWalk()
+	if err := p.source.walk(p, meter); errors.Is(err, load.ErrChanged) {
+		return disturbance{err}
+	} else if err != nil {
+		return err
+	}
+	if err := c.drain(); err != nil {
+		return err
+	}
+	if p.source.server() != nil { // as a file loses no key
+		lost, err := p.lost(c.ctx)
+		if err != nil {
+			return err
+		}
+		for _, key := range slices.Concat(lost, p.leftOut.all()) {
+			p.notice(key)
+		}
+	}
+	if err = c.drain(); err == nil {
+		meter.Done()
+	}
+	return err
+}
+
+// notice queues a key that may have changed.
+func (p *pass) notice(key string) { p.crew.notice(p.Tags.nameOf(key)) }
+
+// lost returns the import's own keys that the cluster has, and that the walk did not find. If a server
+// has come back without most of its keys, or another has its address, the cluster may have their only copy.
+func (p *pass) lost(ctx context.Context) (names []string, err error) {
+	found, unseen := p.ledger.progress()
+	if unseen {
+		err = p.Cluster.Scan(ctx, p.clusterParts, func(keys []string) error {
+			names = append(names, slices.DeleteFunc(keys, func(key string) bool { return !p.ledger.unseen(key) })...)
+			return nil
+		})
+	}
+	if err == nil {
+		_, err = p.resurvey(ctx)
+	}
+	if err != nil {
+		return nil, err
+	}
+	stranger := slices.ContainsFunc(p.parts, func(part *load.Part) bool { return !p.ledger.knowsServer(part.IDs) })
+	if halfOfAPart := (found + len(names)) / (2 * len(p.parts)); stranger && len(names) > halfOfAPart {
+		return nil, fmt.Errorf("the source has restarted or is another server, and lacks %s that this import copied, such as %s. They stay in the cluster.\n"+
+			"Give the source its data back, or delete %s to begin a new import, which leaves them alone", progress.Keys(int64(len(names))), quote([]byte(names[0])), p.State)
+	}
+	for _, part := range p.parts {
+		p.ledger.noteServer(part.IDs)
+	}
+	return names, nil
+}

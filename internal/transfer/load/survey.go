@@ -1,0 +1,179 @@
+package load
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+
+	"github.com/homestead-db/homestead/internal/base/topology"
+)
+
+// surveyTime is how long a node may take to describe itself.
+const surveyTime = 10 * time.Second
+
+// A Part is a server that has some of the keys: the only one, a cluster's primary, or all of a Homestead.
+type Part struct {
+	Client *redis.Client
+	// IDs name its history of writes. A server that shares none with an earlier one need not have that one's data.
+	IDs []string
+	// Version differs after any event that can change many keys without a notice, or hide some from a SCAN under way.
+	Version string
+	// Reaps says that it deletes the overdue keys that a SCAN meets. Otherwise it may count keys that it does not show.
+	Reaps bool
+
+	info  map[string]string
+	name  string   // in its cluster
+	slots []string // as CLUSTER NODES lists them
+	clock *Clock
+}
+
+// Survey returns the server's parts, and reads its clock. It waits while they cannot be trusted to have every write
+// so far, and tells waiting why.
+func (s *Server) Survey(ctx context.Context, waiting func(cause error)) (parts []*Part, err error) {
+	err = Retry(ctx, func() (err error) {
+		if parts, err = s.survey(ctx); passing(err) && ctx.Err() == nil {
+			waiting(err)
+		}
+		return err
+	})
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", s.Options.Addr, err)
+	}
+	for _, p := range parts {
+		if lead := p.clock.Lead(parts[0].clock, 0); lead != 0 {
+			return nil, fmt.Errorf("the clocks of %s and %s are %v apart, so it is unclear when their keys expire; set them right",
+				p.Client.Options().Addr, parts[0].Client.Options().Addr, (time.Duration(lead) * time.Millisecond).Abs())
+		}
+	}
+	s.clock.Store(parts[0].clock)
+	return parts, nil
+}
+
+func (s *Server) survey(ctx context.Context) ([]*Part, error) {
+	switch {
+	case s.IsHomestead():
+		p := &Part{}
+		return []*Part{p}, s.atAnyNode(func(node *redis.Client) (err error) {
+			ctx, cancel := context.WithTimeout(ctx, surveyTime)
+			defer cancel()
+			info := node.InfoMap(ctx, "cluster")
+			if p.Version, err = info.Item("Cluster", "cluster_fingerprint"), info.Err(); err == nil {
+				p.IDs = []string{p.Version}
+				p.clock, err = readClock(ctx, node)
+			}
+			return err
+		})
+	case s.cluster != nil:
+		return s.primaries(ctx)
+	}
+	p, err := describe(ctx, s.seed, false)
+	if err == nil && p.info["role"] != "master" {
+		err = s.awaitPrimary(ctx)
+	}
+	return []*Part{p}, err
+}
+
+func describe(ctx context.Context, node *redis.Client, inCluster bool) (p *Part, err error) {
+	ctx, cancel := context.WithTimeout(ctx, surveyTime)
+	defer cancel()
+	p = &Part{Client: node, info: map[string]string{}}
+	pipe := node.Pipeline()
+	texts := []*redis.StringCmd{pipe.Info(ctx), pipe.Info(ctx, "commandstats")}
+	members := new(redis.StringCmd)
+	if inCluster {
+		texts, members = append(texts, pipe.ClusterInfo(ctx)), pipe.ClusterNodes(ctx)
+	}
+	if _, err := pipe.Exec(ctx); err != nil {
+		return nil, err
+	}
+	for _, text := range texts {
+		addFields(p.info, text.Val())
+	}
+	for line := range strings.Lines(members.Val()) {
+		const flags, firstSlot = 2, 8
+		if words := strings.Fields(line); len(words) >= firstSlot && strings.Contains(words[flags], "myself,master") {
+			p.name, p.slots = words[0], words[firstSlot:]
+		}
+	}
+	if p.info["loading"] == "1" || p.info["async_loading"] == "1" {
+		return nil, errors.New("it is loading its data")
+	}
+	swaps, _, _ := strings.Cut(p.info["cmdstat_swapdb"], ",")
+	p.IDs = slices.DeleteFunc([]string{p.info["master_replid"], p.info["master_replid2"]}, func(id string) bool { return strings.Trim(id, "0") == "" })
+	if p.info["role"] == "master" {
+		p.IDs = append(p.IDs, p.info["run_id"])
+	}
+	p.Version = fmt.Sprintln(p.info["run_id"], p.info["master_replid"], swaps, p.info["cluster_my_epoch"], p.slots)
+	p.Reaps = p.info["role"] == "master" && p.info["paused_actions"] == "none"
+	p.clock, err = readClock(ctx, node)
+	return p, err
+}
+
+// primaries returns those of a cluster that have slots. It waits for no other node, since any may be dead.
+func (s *Server) primaries(ctx context.Context) (parts []*Part, err error) {
+	var mu sync.Mutex
+	var nodes []*redis.Client
+	err = s.cluster.ForEachMaster(ctx, func(_ context.Context, node *redis.Client) error {
+		mu.Lock()
+		defer mu.Unlock()
+		nodes = append(nodes, node)
+		return nil
+	})
+	type answer struct {
+		*Part
+		err error
+	}
+	answers := make(chan answer, len(nodes))
+	for _, node := range nodes {
+		go func() {
+			p, err := describe(ctx, node, true)
+			if err != nil {
+				err = fmt.Errorf("its node %s: %w", node.Options().Addr, err)
+			}
+			answers <- answer{p, err}
+		}()
+	}
+	for range nodes {
+		if a := <-answers; a.err != nil {
+			err = a.err
+		} else if len(a.slots) > 0 && a.info["cluster_state"] == "ok" {
+			if parts = append(parts, a.Part); complete(parts) {
+				slices.SortFunc(parts, func(a, b *Part) int { return strings.Compare(a.Version, b.Version) })
+				return parts, nil
+			}
+		}
+	}
+	return nil, cmp.Or(err, errors.New("its cluster is down, or its nodes disagree on who has the slots"))
+}
+
+// complete reports whether some primaries have each of their cluster's slots once, and both ends of every migration.
+func complete(parts []*Part) bool {
+	var owned [topology.Slots]bool
+	total := 0
+	for _, p := range parts {
+		for _, word := range p.slots {
+			if _, to, migrates := strings.Cut(strings.TrimSuffix(word, "]"), "->-"); migrates {
+				if !slices.ContainsFunc(parts, func(other *Part) bool { return other.name == to }) {
+					return false
+				}
+			}
+			var first, last uint
+			n, _ := fmt.Sscanf(word, "%d-%d", &first, &last)
+			for slot := first; n > 0 && slot <= max(first, last); slot++ {
+				if slot >= topology.Slots || owned[slot] {
+					return false
+				}
+				owned[slot], total = true, total+1
+			}
+		}
+	}
+	return !slices.ContainsFunc(parts, func(p *Part) bool { return p.info["cluster_slots_assigned"] != strconv.Itoa(total) })
+}
