@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"fmt"
 	"log/slog"
+	"time"
 
 	"github.com/homestead-db/homestead/internal/base/wire"
 )
@@ -36,8 +37,27 @@ func (g Generation) Successor(random uint64) Term {
 	return Term((g/counterUnit+1)*counterUnit+Generation(random%counterUnit)) << electionBits
 }
 
+// Members that have lost their folders cannot know which generations those had reached, and the folders may return.
+// So generations keep up with the date. One is unique and above its predecessor whatever that is.
+const (
+	secondUnit = 1 << 18
+	year       = 365 * 24 * time.Hour
+	// A date outside these is wrong. Above the last there is room for 190,000 more generations.
+	firstDate, lastDate = 50 * year, 110 * year
+)
+
+// SuccessorAt is Successor, given the time since 1970. It takes a step of at most a second's worth,
+// unless the date is wrong, or was when g was formed.
+func (g Generation) SuccessorAt(date time.Duration, random uint64) Term {
+	dated := Generation(date.Seconds() * secondUnit)
+	if date < firstDate || date > lastDate || g > dated+counterUnit {
+		return g.Successor(random)
+	}
+	return Term(max(g, dated)+1+Generation(random%secondUnit)) << electionBits
+}
+
 func (t Term) String() string {
-	return fmt.Sprintf("%d.%d", t.Generation()/counterUnit, t%(1<<electionBits))
+	return fmt.Sprintf("%x.%d", uint64(t.Generation()), t%(1<<electionBits))
 }
 
 // LogValue shows a term in logs as its generation and its election.

@@ -35,3 +35,5 @@ func (c *Cell) dated() bool {
 	_, known := c.clock.Date(c.env.Now())
 	return known
 }
+
+func (m machine) RoughDate() time.Duration { return m.clock.RoughDate() }

@@ -163,3 +163,12 @@ func (c *Clock) Date(now time.Duration) (date Date, known bool) {
 	}
 	return Date{now + e.least, now + e.most}, true
 }
+
+// RoughDate is the agreed date, or else the machine's own, which may be wrong by any amount. Any goroutine may call it.
+func (c *Clock) RoughDate() time.Duration {
+	r := c.env.Clocks()
+	if date, known := c.Date(r.Monotonic); known {
+		return date.Latest
+	}
+	return r.Wall
+}

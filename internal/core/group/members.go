@@ -141,7 +141,7 @@ func (g *Group) changeMembers(now time.Duration) bool {
 	switch {
 	case len(m.Voters) > topology.CellSize:
 		leaver := g.leaver(now)
-		if !g.soundWithout(leaver, now) {
+		if !g.soundWithout(leaver, now) || !g.witnessed(without(m.Voters, leaver)) {
 			return false
 		}
 		if leaver == g.self && !g.indispensable(now) {
@@ -150,12 +150,12 @@ func (g *Group) changeMembers(now time.Duration) bool {
 		if leaver == g.self || now-g.leader.since < partingTime {
 			return true
 		}
-		m.Voters = slices.DeleteFunc(slices.Clone(m.Voters), func(id topology.NodeID) bool { return id == leaver })
+		m.Voters = without(m.Voters, leaver)
 	case m.Learner != 0 && !slices.Contains(wanted, m.Learner):
 		m.Learner = 0
 	case m.Learner != 0:
 		p := g.leader.peer(m.Learner)
-		if !p.settledFor(0, now) || !p.complete || p.damaged || p.match+settledEntries < g.applied.Index || p.match == 0 {
+		if !g.mayPromote() || !p.settledFor(0, now) || !p.complete || p.damaged || p.match+settledEntries < g.applied.Index || p.match == 0 {
 			return false
 		}
 		m.Voters, m.Learner = m.all(), 0

@@ -11,7 +11,7 @@ import (
 // it runs on. That folder may be lost, or only not mounted, and nothing here can tell. The group
 // just keeps track of who has, for the machine's recovery to judge: see Group.Founders.
 //
-// A replica knows it of itself if it starts empty, behind its mark, behind its machine's last StartNumber,
+// A replica knows it of itself if it starts empty, behind its mark, behind its machine's last shift,
 // or anywhere but where it last served: see Imprint. It notes that on its disk,
 // since what it copies from a member that lags would hide it at the next start.
 //
@@ -46,13 +46,16 @@ func (g *Group) forget() {
 	}
 }
 
+// Forgot reports whether the replica has, and has yet to catch up.
+func (g *Group) Forgot() bool { return g.log.memory.Forgot }
+
 // copied reports whether the folder is a Copy that nobody could yet tell from the others of its original.
 func (g *Group) copied() bool { return g.marks.Locate(g.log.memory.Imprint) == provenance.Copy }
 
 // regain is for a replica that holds all that its member has acknowledged, as of the next sync.
 func (g *Group) regain() {
 	m := &g.log.memory
-	sighted, imprint := m.Sighted(g.self), g.marks.Imprint()
+	forgot, sighted, imprint := m.Forgot, m.Sighted(g.self), g.marks.Imprint()
 	if m.Forgot {
 		g.unplaced = false // the format can tell nothing more of it
 	} else if g.unplaced && !m.Imprint.Placed() && !g.copied() {
@@ -60,37 +63,24 @@ func (g *Group) regain() {
 	}
 	if m.Forgot || m.Missed || m.Imprint != imprint ||
 		m.FolderEpoch.Before(sighted) || m.FolderEpoch.Generation < g.standing.RecoveryGeneration || g.Provisional() {
-		for _, s := range [...]provenance.FolderEpoch{sighted, {Generation: g.logStanding().RecoveryGeneration}} {
-			if m.FolderEpoch.Before(s) {
-				m.FolderEpoch = s
-			}
-		}
+		m.FolderEpoch = m.FolderEpoch.Max(sighted).Max(provenance.FolderEpoch{Generation: g.logStanding().RecoveryGeneration})
 		m.Forgot, m.Imprint = false, imprint
 		m.Missed, m.Former = false, 0
 		g.noteMemory()
 	}
-	g.beginShift()
-}
-
-// beginShift has the folder record a new Shift, and then the machine, once after each start.
-func (g *Group) beginShift() {
-	if g.onShift {
-		return
-	}
-	g.onShift = true
-	if shift := g.marks.NextShift(g.log.shard, g.log.memory.Shift); shift != 0 {
-		g.log.memory.Shift = shift
-		g.noteMemory()
-		g.env.AfterSync(func() { g.marks.NoteShift(g.log.shard, shift) })
+	if g.shift == (shift{}) || g.shift.began.Term.Generation() != g.log.last().Term.Generation() || forgot {
+		g.beginShift()
 	}
 }
 
-// sight records members' folder epochs.
+// sight records members' folder epochs. Of former members' it keeps one that is the highest of all, for learners to pass.
 func (g *Group) sight(sightings ...provenance.Sighting) {
 	m := &g.log.memory
 	for _, s := range sightings {
-		if g.members.Has(s.ID) && m.Sighted(s.ID).Before(s.FolderEpoch) {
-			others := slices.DeleteFunc(slices.Clone(m.Sightings), func(o provenance.Sighting) bool { return o.ID == s.ID || !g.members.Has(o.ID) })
+		highest := m.HighestBut(0).Max(s.FolderEpoch)
+		needless := func(o provenance.Sighting) bool { return !g.members.Has(o.ID) && o.FolderEpoch != highest }
+		if !needless(s) && m.Sighted(s.ID).Before(s.FolderEpoch) {
+			others := slices.DeleteFunc(slices.Clone(m.Sightings), func(o provenance.Sighting) bool { return o.ID == s.ID || needless(o) })
 			m.Sightings = append(others, s)
 			g.saveMemory()
 		}
@@ -135,7 +125,8 @@ func (g *Group) recorded(id topology.NodeID, heard map[topology.NodeID]*RejoinRe
 func (g *Group) takeFolderEpoch(heard map[topology.NodeID]*RejoinResponse) bool {
 	m, r := &g.log.memory, g.rejoin
 	sound := g.members.votes(g.self) && len(heard) == len(g.members.Voters) && (!m.Forgot || m.FolderEpoch.Count > 0 && m.FolderEpoch == r.excusable)
-	if !g.owesFolderEpoch(g.self, heard) {
+	floor := g.learnersFloor(heard)
+	if !g.owesFolderEpoch(g.self, heard) && !m.FolderEpoch.Before(floor) {
 		recorded := g.recorded(g.self, heard)
 		if recorded && sound && m.Forgot {
 			m.Forgot = false
@@ -151,13 +142,21 @@ func (g *Group) takeFolderEpoch(heard map[topology.NodeID]*RejoinResponse) bool 
 		last = m.FolderEpoch // which its original has too
 	}
 	m.Imprint = g.marks.Imprint()
-	m.Forgot, m.FolderEpoch = true, last.Next(lastRecovery(heard), g.env.Random())
+	m.Forgot, m.FolderEpoch = true, last.Max(floor).Next(lastRecovery(heard), g.env.Random())
 	if sound {
 		r.excusable = m.FolderEpoch
 	}
 	g.saveMemory()
 	g.greet(g.members.Voters, r.nonce)
 	return false
+}
+
+// learnersFloor returns an epoch that no folder is above from a learner's earlier times as a member. It is zero for a voter.
+func (g *Group) learnersFloor(heard map[topology.NodeID]*RejoinResponse) (floor provenance.FolderEpoch) {
+	if last := lastRecovery(heard); g.members.Learner == g.self && last != 0 {
+		floor = g.log.memory.HighestBut(g.self).Max(provenance.FolderEpoch{Generation: last, Count: provenance.LearnersCount})
+	}
+	return floor
 }
 
 // A Renewal says that a member is about to serve from the folder that it runs on, after a recovery.

@@ -16,8 +16,6 @@ import (
 )
 
 const (
-	// firstDate is the true time since the Unix epoch as a world begins.
-	firstDate = 1_800_000_000 * second
 	// wallError is the most by which wall clocks that count as right disagree.
 	wallError = second
 	year      = 365 * 24 * time.Hour
@@ -44,7 +42,7 @@ func (l *life) Now() time.Duration {
 func (l *life) Clocks() clock.Readings {
 	now := l.Now()
 	return clock.Readings{
-		Wall:      firstDate + l.now + l.origin%wallError + l.skew - l.sleep.wall,
+		Wall:      l.firstDate() + l.now + l.origin%wallError + l.skew - l.sleep.wall,
 		Boot:      now + l.sleep.monotonic - l.sleep.boot,
 		Monotonic: now,
 	}
@@ -216,4 +214,13 @@ func (t *timer) ask(via *process, kind call.Kind, once string, commands [][]stri
 	if l := via.life; l != nil {
 		l.do(func() { l.deliver(l.host.Prepare(c)) })
 	}
+}
+
+// firstDate is the true time since the Unix epoch as a world begins. Unless it is dated, that is too early
+// for generations to follow, which would hide faults in what keeps them in order without a clock.
+func (w *world) firstDate() time.Duration {
+	if w.dated {
+		return 1_800_000_000 * second
+	}
+	return 1_200_000_000 * second
 }

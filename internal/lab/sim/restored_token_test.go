@@ -71,7 +71,7 @@ func TestATokenForLostWritesIsRefusedOnceItsUserHasMoved(t *testing.T) {
 
 // datedToken returns that of a session which has begun just now, and has forgotten the shard.
 func (w *world) datedToken() []lane.Cursor {
-	return []lane.Cursor{{Begun: lane.Date((firstDate + w.now + wallError).Milliseconds())}}
+	return []lane.Cursor{{Begun: lane.Date((w.firstDate() + w.now + wallError).Milliseconds())}}
 }
 
 func TestAnOrderThatGivesUpDataEndsEveryOlderSession(t *testing.T) {

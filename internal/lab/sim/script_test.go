@@ -54,6 +54,12 @@ func playOn(t *testing.T, l layout, seeds uint64, script func(w *world)) {
 func playSeed(t *testing.T, l layout, seed uint64, script func(w *world)) {
 	t.Helper()
 	w := newWorld(newRandom(seed), l, flaggedTrace())
+	w.dated = seed%scriptSeeds == scriptSeeds-1
+	w.play(t, seed, script)
+}
+
+func (w *world) play(t *testing.T, seed uint64, script func(w *world)) {
+	t.Helper()
 	err := w.attempt(func() {
 		w.await(recoveryTime, w.unsettled)
 		w.run(1500 * millisecond) // for the leases that new leaders assume to end

@@ -7,12 +7,14 @@ import (
 	"sync"
 	"time"
 
+	"github.com/homestead-db/homestead/internal/base/logpos"
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/storage/provenance"
 )
 
 const (
 	rosterLayout = "founding %x, shard %d, shift %d\n"
+	termLayout   = "founding %x, shard %d, term %d\n"
 	idLayout     = "roster %x\n"
 )
 
@@ -21,7 +23,7 @@ type post struct {
 	shard    topology.Shard
 }
 
-// A Roster has the last group.Shift of each of a node's replicas on its machine.
+// A Roster has the last shift and term of each of a node's replicas on its machine.
 type Roster struct {
 	// ID lasts as long as the roster's content does. So a folder that noted another has served where this one cannot speak for it.
 	ID  uint64
@@ -29,20 +31,23 @@ type Roster struct {
 	// changed asks for a save. It is nil if the roster is only in memory.
 	changed chan struct{}
 	saver   sync.WaitGroup
+	// stuck says that it could not be saved as it was opened, and so may lack any number of shifts.
+	stuck bool
 
 	mu     sync.Mutex
 	shifts map[post]provenance.StartNumber
+	terms  map[post]logpos.Term
 }
 
 // NewRoster returns one that is only in memory.
 func NewRoster(now func() time.Time) *Roster {
-	return &Roster{now: now, shifts: map[post]provenance.StartNumber{}}
+	return &Roster{now: now, shifts: map[post]provenance.StartNumber{}, terms: map[post]logpos.Term{}}
 }
 
 // OpenRoster returns that of the node with some identity, for whatever is mounted as some folder. It is in the user's
 // cache, and is saved in the background. If there is none yet, it gets the given id.
 //
-// With an error it returns one that is not saved. Folders must still take shifts, or an earlier roster would count against them.
+// With an error it returns one that is not saved until it can be. Folders must still take shifts, or an earlier roster would count against them.
 func OpenRoster(folder, identity string, id uint64, failed func(error)) (*Roster, error) {
 	r := NewRoster(time.Now)
 	r.ID = id
@@ -58,22 +63,32 @@ func OpenRoster(folder, identity string, id uint64, failed func(error)) (*Roster
 		if _, err := fmt.Sscanf(line, rosterLayout, &p.founding, &p.shard, &shift); err == nil {
 			r.shifts[p] = shift
 		}
+		var term logpos.Term
+		if _, err := fmt.Sscanf(line, termLayout, &p.founding, &p.shard, &term); err == nil {
+			r.terms[p] = term
+		}
 	}
 	if err = CheckNotes(folder); err == nil && unnamed != nil {
 		err = r.save(path) // before any folder notes the id
 	}
-	if err != nil {
-		return r, err
-	}
-	r.changed = make(chan struct{}, 1)
-	r.saver.Go(func() {
-		for range r.changed {
-			if err := r.save(path); err != nil {
-				failed(err)
-			}
+	r.stuck, r.changed = err != nil, make(chan struct{}, 1)
+	r.saver.Go(func() { r.keepSaving(folder, path, failed) })
+	return r, err
+}
+
+// keepSaving reports only the first of a series of failures.
+func (r *Roster) keepSaving(folder, path string, failed func(error)) {
+	failing := r.stuck
+	for range r.changed {
+		if failing && CheckNotes(folder) != nil {
+			continue
 		}
-	})
-	return r, nil
+		err := r.save(path)
+		if err != nil && !failing {
+			failed(err)
+		}
+		failing = err != nil
+	}
 }
 
 func (r *Roster) save(path string) error {
@@ -81,6 +96,7 @@ func (r *Roster) save(path string) error {
 	r.mu.Lock()
 	for p, shift := range r.shifts {
 		content = fmt.Appendf(content, rosterLayout, p.founding, p.shard, shift)
+		content = fmt.Appendf(content, termLayout, p.founding, p.shard, uint64(r.terms[p]))
 	}
 	r.mu.Unlock()
 	return writeNote(path, content)
@@ -107,7 +123,25 @@ func (t *Table) LastShift(shard topology.Shard) provenance.StartNumber {
 	return t.roster.shifts[post{t.founding, shard}]
 }
 
-// NextShift returns one above that and a folder's own, or zero if there is no roster. It follows the date
+// Supersedes reports whether a replica may have had a later shift on the machine than its folder's own.
+// After a reboot, a roster that cannot be saved rules that out for none.
+func (t *Table) Supersedes(shard topology.Shard, own provenance.StartNumber) bool {
+	last := t.LastShift(shard)
+	_, marked := t.Load(shard)
+	return own < last || last != 0 && t.roster.stuck && !marked
+}
+
+// LastTerm returns the highest that was noted for a shard, or zero.
+func (t *Table) LastTerm(shard topology.Shard) logpos.Term {
+	if t.roster == nil {
+		return 0
+	}
+	t.roster.mu.Lock()
+	defer t.roster.mu.Unlock()
+	return t.roster.terms[post{t.founding, shard}]
+}
+
+// NextShift returns one above the last and a folder's own, or zero if there is no roster. It follows the date
 // while that is higher, so that a folder which was filled on another machine is not taken for an old one.
 func (t *Table) NextShift(shard topology.Shard, own provenance.StartNumber) provenance.StartNumber {
 	if t.roster == nil {
@@ -117,11 +151,11 @@ func (t *Table) NextShift(shard topology.Shard, own provenance.StartNumber) prov
 }
 
 // NoteShift takes one that the folder has synced.
-func (t *Table) NoteShift(shard topology.Shard, shift provenance.StartNumber) {
+func (t *Table) NoteShift(shard topology.Shard, shift provenance.StartNumber, term logpos.Term) {
 	r, p := t.roster, post{t.founding, shard}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.shifts[p] = max(r.shifts[p], shift)
+	r.shifts[p], r.terms[p] = max(r.shifts[p], shift), max(r.terms[p], term)
 	select {
 	case r.changed <- struct{}{}:
 	default:

@@ -25,12 +25,15 @@ func TestARosterOutlastsARebootAndIsOneFoldersAndFoundings(t *testing.T) {
 	}
 	table, ahead := boot(folder, 7), provenance.StartNumber(1<<60)
 	shift := table.NextShift(2, ahead)
-	table.NoteShift(2, shift)
+	table.NoteShift(2, shift, 1<<63)
 	_ = table.Close()
 
 	table = boot(folder, 7)
 	if shift <= ahead || table.LastShift(2) != shift || table.NextShift(2, 0) <= shift || table.LastShift(1) != 0 {
 		t.Errorf("after shift %d, the last is %d, and the next %d", shift, table.LastShift(2), table.NextShift(2, 0))
+	}
+	if table.LastTerm(2) != 1<<63 || table.Supersedes(2, shift) || !table.Supersedes(2, shift-1) {
+		t.Errorf("the last term is %v, or the wrong shift is superseded", table.LastTerm(2))
 	}
 	for _, other := range []*Table{boot(folder, 8), boot(filepath.Join(folder, "other"), 7)} {
 		if other.LastShift(2) != 0 {
@@ -51,7 +54,7 @@ func TestAFolderThatServedUnnotedIsAheadOfTheRoster(t *testing.T) {
 		defer func() { _ = table.Close() }()
 		table.SetRoster(roster)
 		if last, next = table.LastShift(0), table.NextShift(0, own); next != 0 {
-			table.NoteShift(0, next)
+			table.NoteShift(0, next, 0)
 		}
 		return last, next, err
 	}
@@ -70,6 +73,17 @@ func TestAFolderThatServedUnnotedIsAheadOfTheRoster(t *testing.T) {
 		if last, shift, err := serve(home, 0); err == nil || last != noted || shift <= noted {
 			t.Errorf("after shift %d, the last is %d, and a new folder takes %d: %v", noted, last, shift, err)
 		}
+	}
+
+	// Any snapshot since is ahead of such a roster too, so only a mark can speak for the folder.
+	roster, _ := OpenRoster(folder, "node", 1, func(err error) { t.Error(err) })
+	table := Private(1)
+	defer func() { _ = table.Close() }()
+	if table.SetRoster(roster); !table.Supersedes(0, noted+1) {
+		t.Error("after a reboot, a roster that cannot be saved lets a folder pass")
+	}
+	if table.Store(0, provenance.AckWatermark{Trust: provenance.Unbroken}); table.Supersedes(0, noted+1) {
+		t.Error("it blames a folder although the machine has not rebooted")
 	}
 }
 

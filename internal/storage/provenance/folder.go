@@ -18,6 +18,12 @@ type FolderEpoch struct {
 	Count uint64
 }
 
+const (
+	countUnit = 1 << 32
+	// LearnersCount is where a learner's Count begins. Releases up to v0.7.0 kept no record of former members' counts, which began at zero.
+	LearnersCount = 1 << 20 * countUnit
+)
+
 // Code implements wire.Value.
 func (s *FolderEpoch) Code(c *wire.Codec) {
 	wire.Int(c, &s.Generation)
@@ -26,8 +32,15 @@ func (s *FolderEpoch) Code(c *wire.Codec) {
 
 // Next returns a higher one, for a folder that has heard of some recovery.
 func (s FolderEpoch) Next(heard logpos.Generation, random uint64) FolderEpoch {
-	const unit = 1 << 32
-	return FolderEpoch{max(s.Generation, heard), (s.Count/unit+1)*unit + random%unit}
+	return FolderEpoch{max(s.Generation, heard), (s.Count/countUnit+1)*countUnit + random%countUnit}
+}
+
+// Max returns the higher of the two.
+func (s FolderEpoch) Max(t FolderEpoch) FolderEpoch {
+	if s.Before(t) {
+		return t
+	}
+	return s
 }
 
 // Before reports whether s is the lower.
@@ -93,4 +106,14 @@ func (m *FolderState) Sighted(id topology.NodeID) FolderEpoch {
 		return m.Sightings[i].FolderEpoch
 	}
 	return FolderEpoch{}
+}
+
+// HighestBut returns the highest epoch that any node but one is known to have had.
+func (m *FolderState) HighestBut(id topology.NodeID) (highest FolderEpoch) {
+	for _, s := range m.Sightings {
+		if s.ID != id {
+			highest = highest.Max(s.FolderEpoch)
+		}
+	}
+	return highest
 }

@@ -36,15 +36,17 @@ type Watermarks interface {
 	// Imprint says which folder the node serves from, and where. Locate compares it with one that a folder has noted.
 	Imprint() Imprint
 	Locate(noted Imprint) Origin
-	// LastShift is the last that the machine has been given by NoteShift, once a folder had synced it. That outlasts a reboot.
-	LastShift(shard topology.Shard) StartNumber
-	NoteShift(shard topology.Shard, shift StartNumber)
-	// NextShift is above that and the folder's own, or zero if the machine notes none.
+	// NoteShift takes one that a folder has synced, and the term that its replica was in. Both outlast a reboot.
+	NoteShift(shard topology.Shard, shift StartNumber, term logpos.Term)
+	// Supersedes reports whether the replica may have had a later shift here than a folder's own. LastTerm is the highest that was noted.
+	Supersedes(shard topology.Shard, own StartNumber) bool
+	LastTerm(shard topology.Shard) logpos.Term
+	// NextShift is above the last and the folder's own, or zero if the machine notes none.
 	NextShift(shard topology.Shard, own StartNumber) StartNumber
 }
 
-// A StartNumber numbers the starts after which a replica has caught up. A folder with a lower one than its machine's is not the last that
-// the replica served from, however alike the two are: it may be a stand-in, a copy or a clone that was put aside, or the original of one.
+// A StartNumber numbers a shift, which is a few seconds of a replica's service. A folder with a lower one than its machine's is not the last that
+// the replica served from, however alike the two are: it may be a stand-in, a snapshot, a copy that was put aside, or the original of one.
 type StartNumber int64
 
 // An Imprint says where a replica served. A folder counts only there: anywhere else it may be a

@@ -18,7 +18,7 @@ def await_health():
 def reboot(names, disks=None):
     c.kill(*names)
     c.reboot(*names)
-    c.disk.update(disks)
+    c.disk.update(disks or {})
     c.start(*names)
 
 

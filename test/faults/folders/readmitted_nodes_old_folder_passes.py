@@ -1,6 +1,7 @@
 """In west and in east, node 3 dies and is replaced. It later gets its replica back, on a new machine, while node 2 is paused.
 After a power cut, node 1 starts without its folder, and node 3's first machine boots in place of the new one.
 No folder is lost, and nobody gives an order. The shard must wait, but it serves the balances from before.
+If the move waits for node 2, that is resumed after 15 s.
 
 With --dropped nobody is paused. Instead node 3 has had two new disks before it dies, and node 4 gets one while node 3 is out.
 With --three there is a third region, which is down during the last writes.
@@ -19,6 +20,11 @@ def await_health():
 def replace(at, old, new):
     need(c.wait(lambda: c.run(at, "nodes", "replace", old, new)[0] == 0, 60), f"the trial is void: {old} was not replaced")
     say(new, "has replaced", old)
+
+
+def ends_soon(at, old, new):
+    with contextlib.suppress(subprocess.TimeoutExpired):
+        return c.wait(lambda: c.run(at, "nodes", "replace", old, new, timeout=15)[0] == 0, 15)
 
 
 def new_disks(names):
@@ -54,6 +60,10 @@ with site(regions=("west", "east", "eu")[:2 + THREE], shards=1) as c:
     for paused, *nodes in zip(two, one, four, three):
         if not DROPPED and not CONTROL:
             c.procs[paused].send_signal(signal.SIGSTOP)
+            if ends_soon(*nodes):
+                continue
+            say("the move waits for", paused)
+            c.procs[paused].send_signal(signal.SIGCONT)
         replace(*nodes)
     c.kill(*two, *c.regions.get("eu", ()))
     c.conn("west-1").load(("SET", k, "new") for k in keys)
