@@ -21,4 +21,5 @@ func (r relayed) Owns(id lane.ID) bool {
 	return r.leader != nil && r.leader.serving && r.leader.sequencer(id) != nil && r.format.Version() >= event.Since
 }
 
-func (s *sequencing) Feeds() ([]event.Feed, bool) { return s.relay.Feeds(s.lane) }
+func (s *sequencing) Feeds() (*event.Catalog, bool) { return s.relay.Feeds(s.lane) }
+func (s *sequencing) NewestFeed() event.FeedID      { return s.relay.NewestFeed() }

@@ -128,8 +128,8 @@ func (a Admin) all(calls []*call.Call) (results [][]byte, _ error) {
 	return results, nil
 }
 
-func (a Admin) master(kind call.Kind, op event.Op, word []byte) (g event.Catalog, _ error) {
-	results, err := a.all([]*call.Call{newCall(kind, []byte(event.MasterPartition), command.RelayProgram(op, word))})
+func (a Admin) master(kind call.Kind, op event.Op, words ...[]byte) (g event.Catalog, _ error) {
+	results, err := a.all([]*call.Call{newCall(kind, []byte(event.MasterPartition), command.RelayProgram(op, words...))})
 	if err == nil {
 		err = event.Decode(results[0], &g)
 	}
@@ -157,16 +157,24 @@ func (a Admin) inLanes(kind call.Kind, op event.Op, word []byte) ([][]byte, erro
 	return results, nil
 }
 
-func (a Admin) inStreams(op event.Op, f *event.Feed) error {
+func (a Admin) inStreams(kind call.Kind, op event.Op, f *event.Feed) ([][]byte, error) {
 	var calls []*call.Call
 	for number := range f.Streams {
-		calls = append(calls, streamCall(call.Write, op, f, number, nil))
+		calls = append(calls, streamCall(kind, op, f, number, nil))
 	}
-	_, err := a.all(calls)
-	return err
+	return a.all(calls)
 }
 
-// create opens the streams before any lane logs a change for them.
+// halfDone is for an error after an order's first write. That is no Refusal, which says that nothing was done.
+func halfDone(err error) error {
+	if err == nil {
+		return nil
+	}
+	return errors.New(err.Error())
+}
+
+// create opens the streams before it has any lane log a change for them. If another order's catalog
+// gets to the lanes first, the relays open them.
 func (a Admin) create(words [][]byte) error {
 	wanted, err := parseFeed(words)
 	if err != nil {
@@ -176,29 +184,42 @@ func (a Admin) create(words [][]byte) error {
 	if err != nil {
 		return err
 	}
-	if err = a.inStreams(event.Open, g.Named(wanted.Name)); errors.As(err, new(Refusal)) {
-		_, _ = a.drop([]byte(wanted.Name)) // or else INFO shows it as unfinished
-	} else if err == nil {
-		_, err = a.inLanes(call.Write, event.Install, event.Encode(&g))
+	f := g.Named(wanted.Name)
+	if _, err = a.inStreams(call.Write, event.Open, f); err == nil {
+		return halfDone(a.publish(&g))
+	} else if !hasCode(err, command.LoadExistsCode) {
+		return halfDone(err)
 	}
-	return err
+	_, undoing := a.drop([]byte(f.Name), event.Encode(f))
+	return cmp.Or(halfDone(undoing), err)
 }
 
-func (a Admin) drop(name []byte) (dropped int64, _ error) {
-	if !validName.Match(name) {
+// drop takes the words of event.Retire.
+func (a Admin) drop(words ...[]byte) (dropped int64, _ error) {
+	if !validName.Match(words[0]) {
 		return 0, nil
 	}
-	g, err := a.master(call.Write, event.Retire, name)
-	f := g.Named(string(name))
-	if err != nil || f == nil {
-		return 0, err
-	} else if _, err = a.inLanes(call.Write, event.Install, event.Encode(&g)); err != nil {
-		return 0, err
-	} else if err = a.inStreams(event.Remove, f); err != nil {
+	g, err := a.master(call.Write, event.Retire, words...)
+	if err != nil || g.Named(string(words[0])) == nil {
 		return 0, err
 	}
-	_, err = a.master(call.Write, event.Forget, event.Encode(f))
-	return 1, err
+	return 1, halfDone(a.publish(&g))
+}
+
+// publish gives every lane a catalog, and so finishes the dropping of any feed that is retired there. Its
+// streams go first: one that outlasted a lane's logging would miss writes, and give its readers no error.
+func (a Admin) publish(g *event.Catalog) (err error) {
+	retired := slices.DeleteFunc(slices.Clone(g.Feeds), func(f event.Feed) bool { return !f.Retired })
+	for i := 0; i < len(retired) && err == nil; i++ {
+		_, err = a.inStreams(call.Write, event.Remove, &retired[i])
+	}
+	if err == nil {
+		_, err = a.inLanes(call.Write, event.Install, event.Encode(g))
+	}
+	for i := 0; i < len(retired) && err == nil; i++ {
+		_, err = a.master(call.Write, event.Forget, event.Encode(&retired[i]))
+	}
+	return err
 }
 
 func (a Admin) info(name string) ([]byte, error) {
@@ -228,7 +249,10 @@ func (a Admin) stateOf(f *event.Feed) (string, error) {
 			return "unfinished", err
 		}
 	}
-	if err != nil || !f.Snapshot {
+	streams, unread := a.inStreams(call.StrongRead, event.Untended, f)
+	if err = cmp.Or(err, unread); slices.ContainsFunc(streams, func(s []byte) bool { return string(s) == event.Unopened }) {
+		return "unfinished", err
+	} else if err != nil || !f.Snapshot {
 		return "ready", err
 	}
 	all, err := readLanes[event.Progress](a, event.ReadProgress)

@@ -2,6 +2,7 @@ package outbox
 
 import (
 	"errors"
+	"strings"
 
 	"github.com/homestead-db/homestead/internal/base/partition"
 	"github.com/homestead-db/homestead/internal/base/topology"
@@ -48,6 +49,11 @@ func streamCall(kind call.Kind, op event.Op, f *event.Feed, number int, batch []
 type Refusal string
 
 func (r Refusal) Error() string { return string(r) }
+
+func hasCode(err error, code string) bool {
+	var refusal Refusal
+	return errors.As(err, &refusal) && strings.HasPrefix(string(refusal), code+" ")
+}
 
 // replyOf returns an error for a call that failed in any way.
 func replyOf(c *call.Call) (resp.Value, error) {

@@ -11,8 +11,8 @@ import (
 	"github.com/homestead-db/homestead/internal/redis/resp"
 )
 
-// The lane of a region that is added begins without a catalog. Its owner copies the shard's latest, and until then no
-// partition moves there, as its changes would go unlogged.
+// The lane of a region that is added begins without a catalog, and an order may reach only some lanes. So the owner of
+// each copies the shard's latest. Until then no partition moves to an added lane, as its changes would go unlogged.
 
 // lanes returns the regions that have one.
 func (r *Relay) lanes() topology.RegionSet {
@@ -22,17 +22,28 @@ func (r *Relay) lanes() topology.RegionSet {
 
 // LacksFeeds reports whether an added lane may not log all the changes that the others do.
 func (r *Relay) LacksFeeds(id lane.ID) bool {
-	return r.cluster.WasAdded(id.Native()) && (!r.known || r.hasFeeds() && r.catalogs[id].Version < r.feeds().Version)
+	return r.cluster.WasAdded(id.Native()) && (!r.known || r.outdated(id))
 }
 
-func (r *Relay) tickAddedLanes(now time.Duration) {
-	if now < r.installAt {
-		return
+func (k *knowledge) outdated(id lane.ID) bool {
+	return k.hasFeeds() && k.catalogs[id].Version < k.feeds().Version
+}
+
+// NewestFeed returns the last in the latest catalog of any lane, or zero.
+func (r *Relay) NewestFeed() event.FeedID {
+	if all := r.feeds().Feeds; len(all) > 0 {
+		return all[len(all)-1].ID
 	}
+	return 0
+}
+
+func (r *Relay) tickLanes(now time.Duration) {
 	for id := range lane.ID(len(r.cluster.Regions)) {
-		if r.LacksFeeds(id) && r.replica.Owns(id) {
-			r.installAt = now + call.Timeout
-			r.call(laneCall(call.Write, r.cluster, r.shard, id, event.Install, event.Encode(r.feeds())), func(resp.Value, error) {})
+		if now >= r.installAt[id] && r.outdated(id) && r.replica.Owns(id) {
+			r.installAt[id] = now + call.Timeout
+			r.call(laneCall(call.Write, r.cluster, r.shard, id, event.Install, event.Encode(r.feeds())), func(resp.Value, error) {
+				r.installAt[id] = r.env.Now() + retryPause
+			})
 		}
 	}
 }

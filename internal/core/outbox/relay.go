@@ -68,7 +68,7 @@ type Relay struct {
 	horizon   time.Duration
 	sends     bool // the shard has had one, which its progress is to say too
 	deliverAt time.Duration
-	installAt time.Duration // see tickAddedLanes
+	installAt [topology.MaxRegions]time.Duration // see tickLanes
 
 	// These are nil unless they are at work. What a former one still has under way changes nothing here.
 	courier *courier
@@ -172,7 +172,7 @@ func (r *Relay) read(now time.Duration) {
 }
 
 // Feeds returns those for which a lane logs changes, as of its last applied entry.
-func (r *Relay) Feeds(id lane.ID) (_ []event.Feed, known bool) { return r.catalogs[id].Feeds, r.known }
+func (r *Relay) Feeds(id lane.ID) (_ *event.Catalog, known bool) { return &r.catalogs[id], r.known }
 
 func (k *knowledge) hasFeeds() bool {
 	for id := range k.catalogs {
@@ -279,7 +279,7 @@ func (r *Relay) Tick(now time.Duration) {
 		r.pump = newPump(r, now)
 	}
 	r.tickRepair(onDuty, now)
-	r.tickAddedLanes(now)
+	r.tickLanes(now)
 	if r.courier != nil {
 		r.courier.tick(now, date)
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"time"
 
+	"github.com/homestead-db/homestead/internal/base/partition"
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/redis/command"
 	"github.com/homestead-db/homestead/internal/redis/event"
@@ -12,23 +13,39 @@ import (
 // feeds is what the sequencer keeps for logging events. The lane's catalog is written through the
 // lane itself, so once a tenure has read that, it sees every change.
 type feeds struct {
-	known bool
-	log   *command.Log // nil without feeds
+	known   bool
+	log     *command.Log // nil without feeds
+	version uint64
 	// events are those of the running call, if it is to stand.
 	events []byte
 }
 
 func (s *Sequencer) learnFeeds() (known bool) {
-	all, known := s.Env.Feeds()
-	s.setFeeds(all)
+	catalog, known := s.Env.Feeds()
+	s.setFeeds(catalog)
 	s.feeds.known = known
 	return known
 }
 
-func (s *Sequencer) setFeeds(all []event.Feed) {
-	if s.feeds.log = nil; len(all) > 0 {
-		s.feeds.log = &command.Log{Feeds: all}
+func (s *Sequencer) setFeeds(g *event.Catalog) {
+	if s.feeds.log, s.feeds.version = nil, g.Version; len(g.Feeds) > 0 {
+		s.feeds.log = &command.Log{Feeds: g.Feeds}
 	}
+}
+
+// lacksFeedsOf reports whether a partition may have come from a lane that logs for a feed that this one has yet to get.
+// The feed would keep a key that is deleted here. The relay copies the catalog within moments.
+func (s *Sequencer) lacksFeedsOf(t *task, header *partition.Header) bool {
+	return t.Request.Kind == call.Write && header.Handoffs() > 0 && uint64(s.Env.NewestFeed()) > s.feeds.version
+}
+
+// missesFeeds reports whether a draft has writes that were made under another catalog.
+func (s *Sequencer) missesFeeds(d *draft) bool {
+	if d == nil || d.feeds == s.feeds.version {
+		return false
+	}
+	writes, _ := d.writes.Size()
+	return writes > 0
 }
 
 func (s *Sequencer) logFor(r *call.Request) *command.Log {
@@ -69,7 +86,7 @@ func (s *Sequencer) takeEvents(r *call.Request, committed bool) {
 		switch e.Kind {
 		case event.Installed:
 			s.must(event.Decode(bytes.Clone(e.Body), &catalog))
-			s.setFeeds(catalog.Feeds)
+			s.setFeeds(&catalog)
 		case event.Progressed: // which may cover this very entry
 			s.entry.watched = true
 		}

@@ -18,7 +18,7 @@ import (
 // draft notes the header that it saw, and counts only under that one.
 //
 // Safety does not rest on the parking, though. A partition has one current draft at most, and any
-// commit to the partition voids that. A task whose draft is void starts again.
+// commit to the partition voids that, as does a change of feeds. A task whose draft is void starts again.
 
 // slowTime is how long a delivery goes on to further sends, while the receiver's other calls wait.
 const slowTime = 25 * time.Millisecond
@@ -26,6 +26,7 @@ const slowTime = 25 * time.Millisecond
 // A draft is the result of a run in the background.
 type draft struct {
 	header  partition.Header
+	feeds   uint64 // the version of the lane's catalog
 	writes  store.Draft
 	reply   []byte
 	report  command.Report
@@ -57,7 +58,7 @@ func (s *Sequencer) startDraft(q *queue, t *task, now time.Duration) {
 		r = r.Clone()
 	}
 	s.dropDraft(t)
-	d, fork, env, hash := new(draft), s.pending.Fork(r.Slot), s.programEnv(r, t.hash, now), t.hash
+	d, fork, env, hash := &draft{feeds: s.feeds.version}, s.pending.Fork(r.Slot), s.programEnv(r, t.hash, now), t.hash
 	// A read that has come for its place behind another call would only come again, if it were refused.
 	env.Local = r.AnyCopy() && t.Queued
 	t.draft, t.reads, q.busy, s.drafts[hash] = d, nil, true, d

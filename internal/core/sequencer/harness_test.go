@@ -42,6 +42,7 @@ type rig struct {
 	links   flow.Verdict
 	lag     time.Duration // of the other regions
 
+	newestFeed event.FeedID
 	background []func()
 
 	sequence uint64
@@ -184,4 +185,5 @@ func (r *rig) parked() (tasks int) {
 	return tasks
 }
 
-func (r *rig) Feeds() ([]event.Feed, bool) { return nil, true }
+func (r *rig) Feeds() (*event.Catalog, bool) { return new(event.Catalog), true }
+func (r *rig) NewestFeed() event.FeedID      { return r.newestFeed }

@@ -88,7 +88,9 @@ type Env interface {
 	// after the deadline. Then it calls done.
 	Expensive(hash uint64, deadline time.Duration, work func(), done func(ran bool))
 	// Feeds returns the lane's, as of its last applied entry, once they are known.
-	Feeds() (_ []event.Feed, known bool)
+	Feeds() (_ *event.Catalog, known bool)
+	// NewestFeed returns the last in the latest catalog of any of the shard's lanes, or zero.
+	NewestFeed() event.FeedID
 	// Fail stops the node, and does not return.
 	Fail(err error)
 }

@@ -15,12 +15,18 @@ type line struct {
 	crowdedOut []uint64 // the partitions, by hash
 	joined     bool     // by the job that is running
 	waiting    []func()
+	// delay, unless nil, draws how long expensive work takes. The job that is running ends through later, if that is set.
+	delay func() time.Duration
+	later func(end func())
 }
 
 // leave ends a job of the background, unless that has joined the line.
 func (l *line) leave(end func()) {
 	if l.joined {
 		l.joined, l.waiting = false, append(l.waiting, end)
+	} else if later := l.later; later != nil {
+		l.later = nil
+		later(end)
 	} else {
 		end()
 	}
@@ -33,12 +39,15 @@ func (l *line) disperse() {
 	*l = line{}
 }
 
-// InTurn implements host.Env. Expensive work takes no time here, so only a rush has to wait.
+// InTurn implements host.Env. Expensive work takes no time here, unless the line has a delay.
 func (l *life) InTurn(hash uint64, timeout time.Duration, work func()) bool {
 	l.line.joined = slices.Contains(l.line.crowdedOut, hash)
 	ran := timeout > 0 && !l.line.joined
 	if ran {
 		work()
+	}
+	if ran && l.line.delay != nil {
+		l.line.later = func(end func()) { l.after(l.line.delay(), func() { l.do(end) }) }
 	}
 	return ran
 }

@@ -50,9 +50,9 @@ func ReadFeeds(data *store.Bank, slot topology.Slot, name []byte) (g event.Catal
 	return g, p, errors.Join(err, unread)
 }
 
-func (r *Runner) amendCatalog(op event.Op, word []byte) (catalog []byte, _ error) {
+func (r *Runner) amendCatalog(op event.Op, word, only []byte) (catalog []byte, _ error) {
 	g, f := r.catalog(), event.Feed{Name: string(word)}
-	if op != event.Retire && event.Decode(word, &f) != nil {
+	if op != event.Retire && event.Decode(word, &f) != nil || len(only) > 0 && event.Decode(only, &f) != nil {
 		return nil, errMalformed
 	}
 	switch old := g.Named(f.Name); {
@@ -68,7 +68,7 @@ func (r *Runner) amendCatalog(op event.Op, word []byte) (catalog []byte, _ error
 	case op == event.Define:
 		f.ID = event.FeedID(g.Version + 1)
 		g.Feeds = append(g.Feeds, f)
-	case old == nil:
+	case old == nil, f.ID != 0 && f.ID != old.ID:
 		return event.Encode(g), nil
 	case op == event.Retire:
 		old.Retired = true

@@ -227,10 +227,14 @@ func TestAPlainReaderOfAFeedThatIsGoneGetsAnError(t *testing.T) {
 		s.check(read, "-GAP …")
 
 		// An application's own stream may have such a name, or such an ID.
-		for _, id := range []string{"0", "$", "1800000000000-7", "1800000000000-18446744073709551615"} {
+		for _, id := range []string{"0", "$"} {
 			s.check("xread streams "+feedKey+" "+id, "*-1")
 		}
 		s.check("xread streams jobs:{f:0} "+h.lastID, "*-1")
+	}
+	for _, id := range []string{"1800000000000", "1800000000000-7", "1800000000000-18446744073709551615"} {
+		restored.check("xread streams "+feedKey+" "+id, "*-1")
+		h.stream.check("xread streams "+feedKey+" "+id, "-GAP …")
 	}
 }
 
@@ -239,7 +243,10 @@ func TestAStreamGoesOnAfterDataIsGivenUp(t *testing.T) {
 	h.cursor[0].Epoch = 1 << 30
 	for _, lose := range []func(){
 		func() { h.cursor[0].Epoch = 1 << 29 }, // the source starts empty for a second time
-		func() { h.onStream(event.Remove, nil) },
+		func() { // the stream's own shard does
+			empty := newHome(t)
+			empty.env, empty.slot, h.stream = h.stream.env, h.stream.slot, empty
+		},
 	} {
 		h.do("set {p}a 1")
 		b := h.batch()
@@ -300,6 +307,7 @@ func TestNoStoredReplyHasAFeedsValues(t *testing.T) {
 func TestAFeedTakesOverOnlyAStreamWithoutEntries(t *testing.T) {
 	h := newFedHome(t)
 	h.onStream(event.Remove, nil)
+	h.feed.ID++
 	for _, text := range []string{"set feed:{f:0} mine", "xadd feed:{f:0} * a b"} {
 		if h.stream.do(text); !h.onStream(event.Open, nil).IsError() {
 			t.Errorf("a feed has overwritten the key of %q", text)

@@ -33,7 +33,7 @@ const (
 	scrubMillis = 60 * 60 * 1000
 	// feedReplyBytes is the size at which XREAD and XREADGROUP stop, whatever their COUNT.
 	feedReplyBytes = 1 << 20
-	// firstFeedSequence is that of a feed's first ID in each millisecond. Once a feed is gone, nothing else shows that an ID was its.
+	// firstFeedSequence is that of a feed's first ID in each millisecond. After a whole restore, nothing else shows that an ID was its.
 	firstFeedSequence = 1_000_000_000
 )
 
@@ -113,15 +113,21 @@ func (r *Runner) runOnFeed(op event.Op, key, feed, batch []byte) (result []byte,
 		s.founding, s.lost = r.env.Founding, s.takeID()
 		s.saveSummary()
 	}
-	switch {
-	case op == event.Open && s.feed < f.ID:
+	dropped := s.feed > f.ID || s.feed < f.ID && r.lastDropped() >= f.ID
+	unopened := s.feed < f.ID && !dropped
+	if unopened && op != event.Remove && op != event.Untended {
 		err = s.openFor(f.ID)
-	case op == event.Interrupt && s.feed < f.ID:
-		_ = s.openFor(f.ID) // if a client has taken the key since, there is no reader to tell
-	case s.feed != f.ID || op == event.Open: // it has been dropped, or this is a repeat
+	}
+	switch {
+	case dropped && op == event.Open:
+		err = replyError(LoadExistsCode + " the feed has been dropped meanwhile; create it again")
+	case unopened && op == event.Interrupt: // if a client has taken the key, there is no reader to tell
+		err = nil
+	case dropped || err != nil || op == event.Open:
 	case op == event.Remove:
-		s.remove()
-		s.purge()
+		s.closeFor(f.ID)
+	case unopened && op == event.Untended:
+		result = []byte(event.Unopened)
 	case op == event.Interrupt:
 		err = s.interrupt(batch)
 	case op == event.Append:
@@ -162,6 +168,18 @@ func (s *stream) openFor(id event.FeedID) error {
 	s.saveSummary()
 	return nil
 }
+
+// closeFor deletes a feed's stream, and keeps any call that is still on its way from opening it again.
+func (s *stream) closeFor(id event.FeedID) {
+	if s.fed {
+		s.remove()
+		s.purge()
+	}
+	s.r.put(store.Members, s.r.ownKey(catalogPrefix), event.Encode(&event.Catalog{Version: uint64(id)}))
+}
+
+// lastDropped returns the last feed to have been closed in the partition, which has an empty catalog of that version.
+func (r *Runner) lastDropped() event.FeedID { return event.FeedID(r.catalog().Version) }
 
 // takeBatch decodes one, with the name of its shard's row and the cursor there.
 func (s *stream) takeBatch(encoded []byte) (b event.Batch, source section, cursor event.Cursor, _ error) {
@@ -249,7 +267,8 @@ func (s *stream) expire(oldest streamID) {
 
 // lacksFeedOf reports whether an ID is from a feed that this key no longer has.
 func (s *stream) lacksFeedOf(id streamID) bool {
-	return s.lastID.zero() && id.sequence/firstFeedSequence == 1 && bytes.HasPrefix(s.key, []byte(event.KeyPrefix))
+	return s.lastID.zero() && !id.zero() && bytes.HasPrefix(s.key, []byte(event.KeyPrefix)) &&
+		(id.sequence/firstFeedSequence == 1 || s.r.lastDropped() != 0)
 }
 
 // errGap returns the error, if any, for a reader that has had the entries up to an ID.

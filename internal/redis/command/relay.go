@@ -26,7 +26,8 @@ func (r *Runner) runRelay(words [][]byte) (err error) {
 	var padded [4][]byte // a word that is missing fails to decode
 	copy(padded[:], words)
 	var result []byte
-	switch op := event.Op(padded[0]); {
+	op := event.Op(padded[0])
+	switch {
 	case op == event.ReadCatalog:
 		result = event.Encode(r.catalog())
 	case op == event.ReadProgress:
@@ -36,7 +37,7 @@ func (r *Runner) runRelay(words [][]byte) (err error) {
 	case op == event.Deliver || op == event.Settle:
 		result, err = r.takeParcel(op, padded[1])
 	case op == event.Define || op == event.Retire || op == event.Forget:
-		result, err = r.amendCatalog(op, padded[1])
+		result, err = r.amendCatalog(op, padded[1], padded[2])
 	case op == event.Adopt:
 		err = r.adoptCatalog(padded[1])
 	case op == event.Install:
@@ -47,6 +48,10 @@ func (r *Runner) runRelay(words [][]byte) (err error) {
 		result, err = r.announce(words[1], words[2:])
 	default:
 		result, err = r.runOnFeed(op, padded[1], padded[2], padded[3])
+	}
+	// The rest store little, and run on full disks too. Dropping a feed, or letting go of its log, is a way to make room.
+	if op != event.Deliver && op != event.Append && (op != event.Tend || r.freed) {
+		r.putBytes = 0
 	}
 	if err != nil {
 		return err

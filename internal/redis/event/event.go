@@ -100,7 +100,7 @@ const (
 	Settle Op = "settle"
 
 	// Define takes a Feed, and adds it to the master catalog. Retire takes a feed's name, and marks it
-	// as dropped. Forget takes a Feed, and removes it. Each replies with the Catalog.
+	// as dropped, unless a Feed follows that has another ID. Forget takes a Feed, and removes it. Each replies with the Catalog.
 	Define Op = "define"
 	Retire Op = "retire"
 	Forget Op = "forget"
@@ -119,11 +119,15 @@ const (
 
 	// The rest take a stream's key and its Feed. Append also takes a Batch. Tend removes
 	// what is too old or erased, and it and Untended reply with a word if there is such work left.
+	// Each that writes opens the stream if it has to, unless Remove has come first.
 	Open     Op = "open"
 	Remove   Op = "remove"
 	Append   Op = "append"
 	Tend     Op = "tend"
 	Untended Op = "untended"
-	// Interrupt takes an empty Batch of a shard that may have given up data. It gives the stream a gap, or opens it if it is gone.
+	// Interrupt takes an empty Batch of a shard that may have given up data. It gives the stream a gap.
 	Interrupt Op = "interrupt"
 )
+
+// Unopened is the reply of Untended for a stream that has yet to be opened.
+const Unopened = "unopened"
