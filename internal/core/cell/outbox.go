@@ -1,6 +1,7 @@
 package cell
 
 import (
+	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/core/clock"
 	"github.com/homestead-db/homestead/internal/core/lane"
 	"github.com/homestead-db/homestead/internal/core/outbox"
@@ -14,8 +15,9 @@ func (c *Cell) Relay() *outbox.Relay { return c.relay }
 // relayed presents a Cell to that.
 type relayed struct{ streamed }
 
-func (r relayed) Store() *store.Bank       { return r.store() }
-func (r relayed) Date() (clock.Date, bool) { return r.clock.Date(r.env.Now()) }
+func (r relayed) Store() *store.Bank          { return r.store() }
+func (r relayed) FormatVersion() wire.Version { return r.format.Version() }
+func (r relayed) Date() (clock.Date, bool)    { return r.clock.Date(r.env.Now()) }
 
 func (r relayed) Owns(id lane.ID) bool {
 	return r.leader != nil && r.leader.serving && r.leader.sequencer(id) != nil && r.format.Version() >= event.Since

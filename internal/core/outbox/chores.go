@@ -23,100 +23,124 @@ const (
 
 // A page is one step of a snapshot: a SCAN, a call for each partition that it finds, and a note of progress.
 type page struct {
-	feed  event.Feed
-	next  uint64
-	calls int
-	// todo has the keys of the partitions that have yet to announce them.
-	todo [][][]byte
+	next uint64
+	// todo are the partitions that have yet to announce their keys.
+	todo []*announcement
 }
 
-type snapshots struct {
-	page    *page
-	busy    bool
-	retryAt time.Duration
+type announcement struct {
+	keys [][]byte
+	chore
+}
+
+// A chore is a step that is repeated until it succeeds.
+type chore struct {
+	obstacle
+	busy              bool
+	dueAt, failedFrom time.Duration
+}
+
+func (c *chore) due(now time.Duration) bool { return !c.busy && now >= c.dueAt }
+
+// attempt makes a chore's call, and goes on if that succeeds.
+func (p *pump) attempt(c *chore, k *call.Call, then func(resp.Value)) {
+	began := p.env.Now()
+	if c.busy = true; c.cause == nil {
+		c.failedFrom = began
+	}
+	p.call(k, func(reply resp.Value, err error) {
+		now := p.env.Now()
+		c.note(err, now-began)
+		if c.busy = false; err == nil {
+			then(reply)
+		} else {
+			c.dueAt = max(c.dueAt, now+retryPause)
+		}
+	})
+}
+
+// A snapshot is the shard's part of one feed's.
+type snapshot struct {
+	feed event.Feed
+	page *page
+	chore
 }
 
 func (p *pump) tickSnapshots(now time.Duration) {
-	switch s := &p.snapshots; {
-	case s.busy || now < s.retryAt || p.gapped || p.more || p.bytes > p.heldBytes/32: // changes come first
-	case s.page == nil:
-		if f := p.unscanned(); f != nil {
-			p.scanPage(*f)
+	catalog := p.feeds()
+	unscanned := func(id event.FeedID) bool { return catalog.Find(id) != nil && p.progress.Scanned(id) != event.ScanDone }
+	p.snapshots = slices.DeleteFunc(p.snapshots, func(s *snapshot) bool { return !unscanned(s.feed.ID) })
+	for _, f := range catalog.Feeds {
+		if f.Snapshot && unscanned(f.ID) && p.loggedEverywhere(f.ID) && !slices.ContainsFunc(p.snapshots, func(s *snapshot) bool { return s.feed.ID == f.ID }) {
+			p.snapshots = append(p.snapshots, &snapshot{feed: f})
 		}
-	case len(s.page.todo) > 0:
-		for _, keys := range s.page.todo {
-			p.announce(s.page, keys)
+	}
+	if f := p.front; f.gapped || f.more || p.crowded(f) { // changes come first
+		return
+	}
+	for _, s := range p.snapshots {
+		if s.due(now) && !slices.ContainsFunc(p.outlets, func(o *outlet) bool { return o.feed.ID == s.feed.ID && o.straggles() }) {
+			p.tickSnapshot(s, now)
 		}
-		s.page.todo = nil
-	case s.page.calls == 0:
-		s.busy = true
-		news := &event.Progress{Scans: []event.Scan{{Feed: s.page.feed.ID, Cursor: s.page.next}}}
-		p.advance(news, func(err error) {
-			if s.busy = false; p.succeeded(err) {
-				s.page = nil
-			}
-		})
 	}
 }
 
-// unscanned returns a feed whose snapshot is unfinished, once every lane logs its changes.
-func (p *pump) unscanned() *event.Feed {
-	for i := range p.feeds().Feeds {
-		f := &p.feeds().Feeds[i]
-		if f.Snapshot && p.progress.Scanned(f.ID) != event.ScanDone && p.loggedEverywhere(f.ID) {
-			return f
+func (p *pump) tickSnapshot(s *snapshot, now time.Duration) {
+	if s.page == nil {
+		p.scanPage(s)
+		return
+	}
+	s.page.todo = slices.DeleteFunc(s.page.todo, func(a *announcement) bool { return len(a.keys) == 0 })
+	for _, a := range s.page.todo {
+		if a.due(now) {
+			p.announce(&s.feed, a)
 		}
 	}
-	return nil
-}
-
-func (p *pump) succeeded(err error) bool {
-	if err != nil {
-		p.snapshots.retryAt = p.env.Now() + retryPause
+	if len(s.page.todo) == 0 {
+		news := &event.Progress{Scans: []event.Scan{{Feed: s.feed.ID, Cursor: s.page.next}}}
+		p.attempt(&s.chore, p.advanceCall(news), func(resp.Value) { s.page = nil })
 	}
-	return err == nil
 }
 
-func (p *pump) scanPage(f event.Feed) {
-	s, slots := &p.snapshots, p.cluster.SlotsOf(p.shard)
-	cursor := max(p.progress.Scanned(f.ID), command.SurveyCursor(slots.First))
+func (p *pump) scanPage(s *snapshot) {
+	slots := p.cluster.SlotsOf(p.shard)
+	cursor := max(p.progress.Scanned(s.feed.ID), command.SurveyCursor(slots.First))
 	c := newCall(call.Survey, nil, command.Program{Commands: [][][]byte{{[]byte("scan"), strconv.AppendUint(nil, cursor, 10), []byte("count"), []byte(pageKeys)}}})
-	c.Slot, c.After, s.busy = slots.First, p.replica.Lanes().Applied(), true
-	p.call(c, func(step resp.Value, err error) {
-		if s.busy = false; !p.succeeded(err) {
-			return
-		}
-		s.page = &page{feed: f}
+	c.Slot, c.After = slots.First, p.replica.Lanes().Applied()
+	p.attempt(&s.chore, c, func(step resp.Value) {
+		s.page = new(page)
 		if s.page.next, _ = strconv.ParseUint(string(step.Next().Bytes), 10, 64); s.page.next == 0 || s.page.next >= command.SurveyCursor(slots.End) {
 			s.page.next = event.ScanDone
 		}
 		for keys := range step.Elements() { // those that it found, and any that may have expired
 			for key := range keys.Elements() {
-				s.page.add(key.Bytes)
+				if slices.ContainsFunc(s.feed.Patterns, func(pattern []byte) bool { return command.Matches(pattern, key.Bytes) }) {
+					s.page.add(key.Bytes)
+				}
 			}
 		}
 	})
 }
 
 func (g *page) add(key []byte) {
-	if !slices.ContainsFunc(g.feed.Patterns, func(pattern []byte) bool { return command.Matches(pattern, key) }) {
-		return
-	} else if n := len(g.todo); n == 0 || string(partition.Of(g.todo[n-1][0])) != string(partition.Of(key)) {
-		g.todo = append(g.todo, nil)
+	if n := len(g.todo); n == 0 || string(partition.Of(g.todo[n-1].keys[0])) != string(partition.Of(key)) {
+		g.todo = append(g.todo, new(announcement))
 	}
-	g.todo[len(g.todo)-1] = append(g.todo[len(g.todo)-1], key)
+	last := g.todo[len(g.todo)-1]
+	last.keys = append(last.keys, key)
 }
 
-func (p *pump) announce(g *page, keys [][]byte) {
-	g.calls++
-	p.call(writeTo(partition.Of(keys[0]), event.Announce, append([][]byte{event.Encode(&g.feed)}, keys...)...), func(count resp.Value, err error) {
-		if g.calls--; p.succeeded(err) {
-			done, _ := strconv.Atoi(string(count.Bytes))
-			keys = keys[done:]
-		}
-		if len(keys) > 0 {
-			g.todo = append(g.todo, keys)
-		}
+func (p *pump) announce(f *event.Feed, a *announcement) {
+	op, keys := event.Announce, a.keys
+	if a.cause != nil || a.gaveWay { // so that only the key that is to blame goes without its value
+		keys = keys[:1]
+	}
+	if a.givesWay {
+		op = event.Mention
+	}
+	p.attempt(&a.chore, writeTo(partition.Of(keys[0]), op, append([][]byte{event.Encode(f)}, keys...)...), func(count resp.Value) {
+		done, _ := strconv.Atoi(string(count.Bytes))
+		a.keys = a.keys[done:]
 	})
 }
 
@@ -127,10 +151,10 @@ type tending struct {
 }
 
 type tended struct {
-	feed   event.Feed
-	number int
-	busy   bool
-	at     time.Duration
+	feed    event.Feed
+	number  int
+	writing bool // a read has found something to do
+	chore
 }
 
 func (p *pump) tickTending(now time.Duration) {
@@ -146,8 +170,11 @@ func (p *pump) tickTending(now time.Duration) {
 		}
 	}
 	for _, s := range t.streams {
-		if !s.busy && now >= s.at {
-			s.busy, s.at = true, now+tendInterval
+		if !s.due(now) {
+			continue
+		} else if s.dueAt = now + tendInterval; s.writing {
+			p.tend(s, call.Write, event.Tend)
+		} else {
 			p.tend(s, call.BoundedRead, event.Untended)
 		}
 	}
@@ -155,8 +182,12 @@ func (p *pump) tickTending(now time.Duration) {
 
 // tend writes only if a read has found something to do, so an idle feed costs no write.
 func (p *pump) tend(s *tended, kind call.Kind, op event.Op) {
-	p.call(streamCall(kind, op, &s.feed, s.number, nil), func(more resp.Value, err error) {
-		if s.busy = err == nil && len(more.Bytes) > 0 && p.pump == p; s.busy {
+	var little []byte
+	if s.cause != nil && patienceFor(s.cause) > 0 {
+		little = []byte("little")
+	}
+	p.attempt(&s.chore, streamCall(kind, op, &s.feed, s.number, little), func(more resp.Value) {
+		if s.writing = len(more.Bytes) > 0; s.writing && p.pump == p {
 			p.tend(s, call.Write, event.Tend)
 		}
 	})

@@ -7,7 +7,9 @@ import (
 	"github.com/homestead-db/homestead/internal/base/partition"
 	"github.com/homestead-db/homestead/internal/base/ring"
 	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/core/clock"
+	"github.com/homestead-db/homestead/internal/redis/command"
 	"github.com/homestead-db/homestead/internal/redis/event"
 	"github.com/homestead-db/homestead/internal/redis/resp"
 )
@@ -45,7 +47,7 @@ type courier struct {
 	noting    bool // in the progress, that the shard sends
 
 	scanner
-	trouble error // of the last delivery
+	trouble error // of the last scan or settlement
 }
 
 // A route is the courier's dealings with one shard of receivers.
@@ -72,8 +74,9 @@ type queue struct {
 	retryAt time.Duration
 	movedAt time.Duration // when it began, or last delivered
 	// most bounds its next parcel. That shrinks after a failure, as the sends may be too slow to run together.
-	most  int
-	stuck bool
+	most     int
+	stuck    bool
+	obstacle // of its first send
 }
 
 type datedSend struct {
@@ -138,16 +141,16 @@ func (c *courier) deliver(q *queue, date clock.Date) {
 	size := 0
 	for _, s := range q.sends.All() {
 		parcel.Sends, parcel.AfterMillis = append(parcel.Sends, s.Send), s.horizon.Milliseconds()
-		if size += s.Size(); size >= parcelBytes || len(parcel.Sends) == q.most {
+		if size += s.Size(); size >= parcelBytes || len(parcel.Sends) == q.most || q.gaveWay {
 			break
 		}
 	}
 	if wild := (date.Latest + maxSkew).Milliseconds(); parcel.AfterMillis > wild {
 		parcel.AfterMillis = date.Latest.Milliseconds()
 	}
-	to := parcel.Sends[0].To
+	to, began := parcel.Sends[0].To, c.env.Now()
 	q.route.calls++
-	c.call(writeTo(to, event.Deliver, event.Encode(&parcel)), func(reply resp.Value, err error) {
+	c.call(q.callFor(&parcel), func(reply resp.Value, err error) {
 		var receipt event.Receipt
 		if q.route.calls--; q.route.waiting.Len() > 0 {
 			c.ready.Push(q.route.waiting.Pop())
@@ -155,8 +158,11 @@ func (c *courier) deliver(q *queue, date clock.Date) {
 		if err == nil {
 			err = event.Decode(reply.Bytes, &receipt)
 		}
+		if q.note(err, c.env.Now()-began); len(parcel.Sends) > 1 { // any of which may be to blame
+			q.obstacle = obstacle{cause: err}
+		}
 		if err != nil {
-			c.trouble, q.retryAt, q.most = err, c.env.Now()+retryPause, (len(parcel.Sends)+3)/4
+			q.retryAt, q.most = c.env.Now()+retryPause, (len(parcel.Sends)+3)/4
 			if c.paused.Push(q); !q.stuck && !q.route.open && c.env.Now()-q.movedAt > stuckTime {
 				c.stick(q)
 			}
@@ -168,10 +174,19 @@ func (c *courier) deliver(q *queue, date clock.Date) {
 		c.noteDelivered(q, &receipt)
 		if q.most = min(4*q.most, parcelSends); q.sends.Len() > 0 {
 			c.ready.Push(q)
-		} else if delete(c.queues, string(to)); len(c.queues) == 0 {
-			c.trouble = nil
+		} else {
+			delete(c.queues, string(to))
 		}
 	})
+}
+
+func (q *queue) callFor(parcel *event.Parcel) *call.Call {
+	first := &parcel.Sends[0]
+	if !q.givesWay {
+		return writeTo(first.To, event.Deliver, event.Encode(parcel))
+	}
+	*first = command.GiveUp(*first, q.cause.Error())
+	return writeTo(first.To, event.Abandon, event.Encode(parcel))
 }
 
 func (c *courier) stick(q *queue) {
@@ -230,7 +245,7 @@ func (c *courier) settleSender(all []delivery) {
 	}
 	c.settling++
 	c.call(writeTo(all[0].from, event.Settle, event.Encode(&parcel)), func(_ resp.Value, err error) {
-		c.settling--
+		c.settling, c.trouble = c.settling-1, err
 		for _, d := range all {
 			if err == nil {
 				c.bytes, d.route.bytes = c.bytes-d.bytes, d.route.bytes-d.bytes

@@ -6,6 +6,7 @@ import (
 
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/core/stream"
+	"github.com/homestead-db/homestead/internal/redis/command"
 	"github.com/homestead-db/homestead/internal/redis/event"
 	"github.com/homestead-db/homestead/internal/redis/resp"
 )
@@ -13,7 +14,7 @@ import (
 const (
 	// maxAppends to one stream are under way at once, so none waits out a far region's round trip.
 	maxAppends = 6
-	// A batch that has yet to leave takes later entries too, up to batchBytes.
+	// A batch that has yet to leave takes later changes too, up to batchBytes. So no link is too slow for one, unless it has a single change.
 	batchBytes = 96 << 10
 )
 
@@ -28,17 +29,28 @@ type outlet struct {
 	feed   event.Feed
 	number int
 	stream call.Stream
+	// follower is nil while the outlet is set aside. It has had the entries up to resume from another.
+	follower *follower
+	resume   event.Cursor
 	// batches are those that the stream has yet to confirm. So many are sent, and so many calls have yet to end.
 	batches     []*batch
 	sent, calls int
-	failed      bool
-	retryAt     time.Duration
+	// It has had so many changes of the last entry, and continued says that the last of those has a further piece.
+	changes   int
+	continued bool
+
+	// failed lasts until the next attempt, and trouble until one succeeds. Only large batches meet the obstacle.
+	failed   bool
+	trouble  error
+	obstacle obstacle
+	// movedAt is when the outlet was made, or the stream last took a batch. That one had some date.
+	movedAt, retryAt time.Duration
+	date             stream.Date
 }
 
 type batch struct {
 	event.Batch
-	// round is that in which it was begun, from a cursor, with an entry of some date.
-	round uint64
+	// It was begun from a cursor, with an entry of some date.
 	from  stream.Cursor
 	date  stream.Date
 	bytes int
@@ -46,18 +58,24 @@ type batch struct {
 	encoded []byte
 }
 
-func (p *pump) outletFor(f *event.Feed, number int) *outlet {
-	o := p.byKey[outletKey{f.ID, number}]
-	if o == nil {
-		o = &outlet{pump: p, feed: *f, number: number, stream: call.Stream(p.env.Random())}
-		p.byKey[outletKey{f.ID, number}], p.outlets = o, append(p.outlets, o)
+// outletFor returns nil for a stream that the follower does not read for.
+func (p *pump) outletFor(f *follower, feed *event.Feed, number int) *outlet {
+	o := p.byKey[outletKey{feed.ID, number}]
+	if o == nil && f == p.front {
+		o = &outlet{pump: p, feed: *feed, number: number, stream: call.Stream(p.env.Random()), follower: f, movedAt: p.env.Now()}
+		p.byKey[outletKey{feed.ID, number}], p.outlets = o, append(p.outlets, o)
+	}
+	if o == nil || o.follower != f {
+		return nil
 	}
 	return o
 }
 
-func (o *outlet) begin(end *stream.Cursor, date stream.Date) *batch {
-	p := o.pump
-	b := &batch{Batch: event.Batch{Shard: p.shard, End: event.Cursor(*end)}, round: p.rounds, from: p.cursor, date: date}
+func (o *outlet) straggles() bool { return o.follower != o.pump.front }
+
+func (o *outlet) begin(from stream.Cursor, date stream.Date) *batch {
+	(*event.Cursor)(&from).Raise(&o.resume)
+	b := &batch{Batch: event.Batch{Shard: o.pump.shard}, from: from, date: date}
 	if n := len(o.batches); n > 0 {
 		b.After = o.batches[n-1].End
 	}
@@ -65,35 +83,54 @@ func (o *outlet) begin(end *stream.Cursor, date stream.Date) *batch {
 	return b
 }
 
-// add takes an event of the entries that the pump has read, up to an end. All of those go in one batch.
-func (o *outlet) add(entry *stream.Entry, e *event.Event, end *stream.Cursor) {
+func (b *batch) endsIn(entry *stream.Entry) bool {
+	n := len(b.Entries)
+	return n > 0 && b.Entries[n-1].Lane == entry.Lane && b.Entries[n-1].Point == entry.Point
+}
+
+// add takes an event of the entry that follows the follower's cursor. A batch ends only between two changes, as the pieces of one must stay together.
+func (o *outlet) add(entry *stream.Entry, e *event.Event) {
 	var b *batch
-	if n := len(o.batches); n > 0 {
+	if n := len(o.batches); n > 0 && len(o.batches[n-1].Entries) > 0 {
 		b = o.batches[n-1]
 	}
-	if b == nil || b.encoded != nil || b.Gap || b.bytes >= batchBytes && b.End != event.Cursor(*end) {
-		b = o.begin(end, entry.Date)
+	before, amid, continues := o.follower.cursor, b != nil && b.endsIn(entry), command.Continues(e)
+	if !amid {
+		o.changes, o.continued = 0, false
 	}
-	if n := len(b.Entries); n == 0 || b.Entries[n-1].Lane != entry.Lane || b.Entries[n-1].Point != entry.Point {
-		b.Entries, b.End = append(b.Entries, event.Entry{Lane: entry.Lane, Point: entry.Point}), event.Cursor(*end)
+	mayEnd := !amid || !o.continued && o.pump.replica.FormatVersion() >= event.PartsSince
+	if b == nil || mayEnd && (continues || b.bytes+len(e.Body) > batchBytes) {
+		if amid {
+			b.End = event.Cursor(before)
+		}
+		b = o.begin(before, entry.Date)
+	}
+	if !b.endsIn(entry) {
+		b.Entries, b.End = append(b.Entries, event.Entry{Lane: entry.Lane, Point: entry.Point, Skipped: o.changes}), event.Cursor(before)
+		b.End[entry.Lane] = entry.Point
+	}
+	if o.continued = continues; !continues {
+		o.changes++
 	}
 	last := &b.Entries[len(b.Entries)-1]
 	last.Events = (&event.Event{Kind: e.Kind, Body: e.Body}).AppendTo(last.Events)
-	b.bytes, o.pump.bytes = b.bytes+len(e.Body), o.pump.bytes+len(e.Body)
+	b.bytes, o.follower.bytes = b.bytes+len(e.Body), o.follower.bytes+len(e.Body)
 }
 
 // tick sends what it can, and reports whether the outlet is still needed.
 func (o *outlet) tick(now time.Duration) bool {
-	if o.calls == 0 && len(o.batches) == 0 {
-		delete(o.pump.byKey, outletKey{o.feed.ID, o.number})
+	p := o.pump
+	if p.feeds().Find(o.feed.ID) == nil || o.calls == 0 && len(o.batches) == 0 && !o.straggles() && p.front.cursor.Covers((*stream.Cursor)(&o.resume).Positions()) {
+		o.drop(len(o.batches))
+		delete(p.byKey, outletKey{o.feed.ID, o.number})
 		return false
 	} else if o.failed && o.calls == 0 && now >= o.retryAt {
 		if o.failed, o.sent = false, 0; len(o.batches) > 0 {
 			o.batches[0].lead()
 		}
 	}
-	for ; !o.failed && o.sent < len(o.batches) && o.calls < maxAppends; o.sent++ {
-		o.send(o.batches[o.sent])
+	for ; !o.failed && o.sent < len(o.batches) && o.calls < maxAppends && (o.trouble == nil || o.calls == 0); o.sent++ {
+		o.send(o.batches[o.sent], now)
 	}
 	return true
 }
@@ -107,26 +144,53 @@ func (b *batch) lead() {
 }
 
 func (b *batch) encode() {
-	b.encoded = event.Encode(&b.Batch)
+	b.encoded = b.Encode()
 	b.Entries = nil
 }
 
-func (o *outlet) send(b *batch) {
+// abridged returns the batch's encoding without its large values.
+func (b *batch) abridged() []byte {
+	var lesser event.Batch
+	if event.Decode(b.encoded, &lesser) != nil {
+		return b.encoded
+	}
+	for i := range lesser.Entries {
+		lesser.Entries[i].Events = command.OmitValues(lesser.Entries[i].Events)
+	}
+	return lesser.Encode()
+}
+
+func (o *outlet) send(b *batch, began time.Duration) {
 	if b.encoded == nil {
 		b.encode()
 	}
-	c := streamCall(call.Write, event.Append, &o.feed, o.number, b.encoded)
+	encoded, large := b.encoded, b == o.batches[0] && b.bytes > batchBytes
+	if large && o.obstacle.givesWay {
+		encoded = b.abridged()
+	}
+	c := streamCall(call.Write, event.Append, &o.feed, o.number, encoded)
 	c.Stream = o.stream
 	o.calls++
 	o.pump.callInOrder(c, func(_ resp.Value, err error) {
-		if o.calls--; err != nil {
-			o.pump.trouble, o.failed, o.retryAt = err, true, o.pump.env.Now()+retryPause
-			return
+		now := o.pump.env.Now()
+		if o.calls--; large {
+			o.obstacle.note(err, now-began)
 		}
-		confirmed := slices.Index(o.batches, b) + 1 // the stream takes a batch only after those before it
-		for _, b := range o.batches[:confirmed] {
-			o.pump.bytes -= b.bytes
+		if o.trouble = err; err == nil {
+			o.movedAt, o.date = now, b.date
+			o.drop(slices.Index(o.batches, b) + 1) // the stream takes a batch only after those before it
+		} else if o.failed, o.retryAt = true, now+retryPause; o.follower == nil {
+			o.retryAt = now + asideInterval
 		}
-		o.batches, o.sent = slices.Delete(o.batches, 0, confirmed), max(o.sent-confirmed, 0)
 	})
+}
+
+// drop forgets the first few batches.
+func (o *outlet) drop(n int) {
+	for _, b := range o.batches[:n] {
+		if b.bytes > 0 {
+			o.follower.bytes -= b.bytes
+		}
+	}
+	o.batches, o.sent = slices.Delete(o.batches, 0, n), max(o.sent-n, 0)
 }

@@ -29,105 +29,121 @@ const (
 // A pump reads changes from the replica's log, appends them to their streams, and stores how far it has got.
 type pump struct {
 	*Relay
-	cursor  stream.Cursor
-	rounds  uint64 // of reading
-	reading bool
-	more    bool
-	readAt  time.Duration
+	// front reads for every stream but the stragglers.
+	front  *follower
+	rear   []*follower
+	rearAt time.Duration
 
 	outlets []*outlet
 	byKey   map[outletKey]*outlet
-	bytes   int
-	trouble error
 
 	// saved is what has been stored, and urgent says that some change has been read since.
-	saved          stream.Cursor
-	saving, urgent bool
-	savedAt        time.Duration
-	// ableAt is when this replica or another was last known to be able to read on.
-	ableAt, keptAt time.Duration
-	gapped         bool
+	saved           stream.Cursor
+	saving, urgent  bool
+	savedAt, keptAt time.Duration
 
-	snapshots snapshots
+	snapshots []*snapshot
 	tending   tending
+}
+
+// A follower reads the log for some of a pump's outlets.
+type follower struct {
+	cursor                stream.Cursor
+	reading, more, gapped bool
+	readAt, caughtUpAt    time.Duration
+	// ableAt is when this replica or another was last known to be able to read on.
+	ableAt  time.Duration
+	bytes   int // that its outlets hold
+	trouble error
 }
 
 func newPump(r *Relay, now time.Duration) *pump {
 	start := r.Start()
-	return &pump{Relay: r, cursor: start, saved: start, more: true, byKey: map[outletKey]*outlet{}, ableAt: now}
+	return &pump{Relay: r, front: newFollower(start, now), saved: start, byKey: map[outletKey]*outlet{}}
+}
+
+func newFollower(start stream.Cursor, now time.Duration) *follower {
+	return &follower{cursor: start, more: true, caughtUpAt: now, ableAt: now}
 }
 
 func (p *pump) idle() bool {
-	return p.bytes == 0 && (p.gapped || !p.more && p.cursor.Covers(p.changed))
+	f := p.front
+	return f.bytes == 0 && len(p.rear) == 0 && (f.gapped || !f.more && f.cursor.Covers(p.changed))
 }
 
 func (p *pump) tick(now time.Duration, onDuty bool) {
-	interval := batchInterval
-	if p.gapped {
-		interval = progressInterval
-	} else if p.cursor.Covers(p.changed) {
-		interval = 3 * batchInterval // soon enough to find the entries in memory
-	}
-	if now-p.readAt >= interval && (p.gapped || !p.cursor.Covers(p.replica.Lanes().Applied())) {
-		p.more, p.readAt = true, now
-	}
-	for i := 0; i < readsPerTick && p.more && !p.reading && p.bytes < p.heldBytes/8; i++ {
-		p.reading = true
-		p.replica.Stream().Serve(&stream.Request{Op: stream.Read, Cursor: p.cursor, MaxBytes: readBytes}, p.takeEntries)
+	p.follow(p.front, now, onDuty)
+	for _, f := range p.rear {
+		p.follow(f, now, onDuty)
 	}
 	p.outlets = slices.DeleteFunc(p.outlets, func(o *outlet) bool { return !o.tick(now) })
-	p.tickGap(now, onDuty)
+	p.offerLog(now)
 	p.save(now)
 	if onDuty {
+		p.tickStragglers(now)
 		p.tickSnapshots(now)
 		p.tickTending(now)
+	} else if slices.ContainsFunc(p.outlets, (*outlet).straggles) || len(p.snapshots)+len(p.tending.streams) > 0 {
+		p.pump = nil // it starts again as any other replica's does
 	}
 }
 
-func (p *pump) takeEntries(read *stream.Response) {
-	p.reading, p.more, p.gapped = false, read.More, read.Failure == stream.Gap || read.Failure == stream.Diverged
+func (p *pump) follow(f *follower, now time.Duration, onDuty bool) {
+	interval := batchInterval
+	if f.gapped {
+		interval = progressInterval
+	} else if f.cursor.Covers(p.changed) {
+		interval = 3 * batchInterval // soon enough to find the entries in memory
+	}
+	if !f.more {
+		f.caughtUpAt = now
+	}
+	if now-f.readAt >= interval && (f.gapped || !f.cursor.Covers(p.replica.Lanes().Applied())) {
+		f.more, f.readAt = true, now
+	}
+	for i := 0; i < readsPerTick && f.more && !f.reading && f.bytes < p.heldBytes/8; i++ {
+		f.reading = true
+		p.replica.Stream().Serve(&stream.Request{Op: stream.Read, Cursor: f.cursor, MaxBytes: readBytes}, func(read *stream.Response) { p.takeEntries(f, read) })
+	}
+	p.tickGap(f, now, onDuty)
+}
+
+func isGap(read *stream.Response) bool {
+	return read.Failure == stream.Gap || read.Failure == stream.Diverged
+}
+
+func (p *pump) takeEntries(f *follower, read *stream.Response) {
+	f.reading, f.more, f.gapped, f.trouble = false, read.More, isGap(read), nil
 	if read.Failure != 0 {
-		p.trouble = Refusal(read.Cause)
+		f.trouble = Refusal(read.Cause)
 		return
 	}
 	catalog := p.feeds()
-	p.rounds++
 	for i := range read.Entries {
 		entry := &read.Entries[i]
 		for e := range event.All(entry.Events) {
 			for _, id := range e.Feeds {
-				if f := catalog.Find(id); f != nil && e.ForFeeds() {
-					p.outletFor(f, int(e.Hash)%f.Streams).add(entry, e, &read.Cursor)
-					p.urgent = true
+				if feed := catalog.Find(id); feed != nil && e.ForFeeds() {
+					if o := p.outletFor(f, feed, int(e.Hash)%feed.Streams); o != nil && o.resume[entry.Lane].Position < entry.Position {
+						o.add(entry, e)
+						p.urgent = true
+					}
 				}
 			}
 		}
+		f.cursor[entry.Lane] = entry.Point
 	}
-	p.cursor = read.Cursor
-}
-
-// oldest returns the first batch that a stream has yet to confirm, if any.
-func (p *pump) oldest() (oldest *batch) {
-	for _, o := range p.outlets {
-		if len(o.batches) > 0 && (oldest == nil || o.batches[0].round < oldest.round) {
-			oldest = o.batches[0]
-		}
-	}
-	return oldest
 }
 
 func (p *pump) save(now time.Duration) {
 	if wait := now - p.savedAt; p.saving || wait < progressInterval || !p.urgent && wait < idleInterval {
 		return
 	}
-	safe, stored := p.cursor, p.progress.Cursor
-	if b := p.oldest(); b != nil {
-		safe = b.from
-	}
+	safe, stored := p.confirmed(), p.progress.Cursor
 	if safe == p.saved || !stored.Raise((*event.Cursor)(&safe)) {
 		return
 	}
-	p.saving, p.savedAt, p.urgent = true, now, safe != p.cursor
+	p.saving, p.savedAt, p.urgent = true, now, safe != p.front.cursor
 	p.advance(&event.Progress{Cursor: event.Cursor(safe)}, func(err error) {
 		if p.saving = false; err == nil {
 			p.saved = safe
@@ -137,41 +153,51 @@ func (p *pump) save(now time.Duration) {
 	})
 }
 
-// tickGap deals with a log that does not go back far enough. Another replica's nearly always does.
-func (p *pump) tickGap(now time.Duration, onDuty bool) {
-	server := p.replica.Stream()
-	switch {
-	case !p.gapped:
-		if p.ableAt = now; now-p.behindSince > standbyTime+idleInterval && now-p.keptAt > standbyTime {
-			p.keptAt = now
-			hold := stream.Hold{Reader: reader, After: p.cursor.Positions(), For: gapTime / 2}
+// offerLog keeps other replicas from declaring a gap, while progress stands still and this one could read on.
+func (p *pump) offerLog(now time.Duration) {
+	if now-p.behindSince <= standbyTime+idleInterval || now-p.keptAt <= standbyTime {
+		return
+	}
+	p.keptAt = now
+	server, cursor := p.replica.Stream(), p.unread()
+	server.Serve(&stream.Request{Op: stream.Read, Cursor: cursor}, func(read *stream.Response) {
+		if !isGap(read) {
+			hold := stream.Hold{Reader: reader, After: cursor.Positions(), For: gapTime / 2}
 			server.Serve(&stream.Request{Op: stream.Keep, Hold: hold}, func(*stream.Response) {})
 		}
-	case p.overtaken():
-		p.pump = nil
-	case slices.ContainsFunc(server.Holds(), func(h stream.Held) bool { return h.Reader == reader }):
-		p.ableAt = now
-	case onDuty && now-max(p.ableAt, p.behindSince) > gapTime:
-		p.declareGap()
+	})
+}
+
+// tickGap deals with a log that does not go back far enough. Another replica's nearly always does.
+func (p *pump) tickGap(f *follower, now time.Duration, onDuty bool) {
+	switch stored := event.Cursor(f.cursor); {
+	case !f.gapped:
+		f.ableAt = now
+	case f.reading:
+	case stored.Raise(&p.progress.Cursor): // another pump has got further
+		if f.cursor = stream.Cursor(stored); f == p.front {
+			p.pump = nil
+		}
+	case slices.ContainsFunc(p.replica.Stream().Holds(), func(h stream.Held) bool { return h.Reader == reader }):
+		f.ableAt = now
+	case onDuty && now-max(f.ableAt, p.behindSince) > gapTime:
+		p.declareGap(f)
 	}
 }
 
-// overtaken reports whether another pump has stored progress beyond this one's cursor.
-func (p *pump) overtaken() bool {
-	cursor := event.Cursor(p.cursor)
-	return cursor.Raise(&p.progress.Cursor)
-}
-
-// declareGap goes on from the present, and has every stream give its readers an error.
-func (p *pump) declareGap() {
-	p.logger.Error("the feeds have a gap, as no replica's log goes back to where they stopped", "cause", p.trouble)
+// declareGap goes on from the present, and has each of a follower's streams give its readers an error.
+func (p *pump) declareGap(f *follower) {
+	p.logger.Error("the feeds have a gap, as no replica's log goes back to where they stopped", "cause", f.trouble)
 	p.counts.Gaps++
-	p.rounds++
 	end, catalog := p.applied(), p.feeds()
+	date, _ := p.replica.Date()
 	for i := range catalog.Feeds {
 		for number := range catalog.Feeds[i].Streams {
-			p.outletFor(&catalog.Feeds[i], number).begin(&end, 0).Gap = true
+			if o := p.outletFor(f, &catalog.Feeds[i], number); o != nil {
+				b := o.begin(f.cursor, stream.Date(date.Latest))
+				b.End, b.Gap = event.Cursor(end), true
+			}
 		}
 	}
-	p.cursor, p.gapped, p.urgent = end, false, true
+	f.cursor, f.gapped, p.urgent = end, false, true
 }

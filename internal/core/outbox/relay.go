@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/core/clock"
 	"github.com/homestead-db/homestead/internal/core/lane"
@@ -50,6 +51,8 @@ type Replica interface {
 	// Owns reports whether it leads a cell that takes a lane's writes.
 	Owns(lane.ID) bool
 	Date() (_ clock.Date, known bool)
+	// FormatVersion returns the one that the cluster writes.
+	FormatVersion() wire.Version
 }
 
 // A Relay is one replica's. It is a state machine.
@@ -60,7 +63,7 @@ type Relay struct {
 	env     Env
 	replica Replica
 	logger  *slog.Logger
-	// heldBytes of sends may be in memory, a quarter of that for one shard, and an eighth as much of changes.
+	// heldBytes of sends may be in memory, a quarter of that for one shard, and an eighth as much of changes for each follower.
 	heldBytes int
 
 	*knowledge

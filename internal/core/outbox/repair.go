@@ -26,7 +26,9 @@ type repair struct {
 	calls   int
 	retryAt time.Duration
 	beganAt time.Duration
-	trouble error
+	// trouble is the last failure, and troubled the partition that had it.
+	trouble  error
+	troubled []byte
 }
 
 func (r *Relay) needsRepair() bool { return r.replica.Lanes().RolledBack() > r.progress.Rollback }
@@ -92,7 +94,7 @@ func (p *repair) tick(now time.Duration) {
 				err = event.Decode(reply.Bytes, &g)
 			}
 			if err != nil {
-				p.todo, p.trouble, p.retryAt = append(p.todo, again), err, p.env.Now()+retryPause
+				p.todo, p.trouble, p.troubled, p.retryAt = append(p.todo, again), err, again.Partition, p.env.Now()+retryPause
 			} else if g.Version > p.catalog.Version {
 				p.catalog = g
 			}

@@ -12,8 +12,9 @@ import (
 // A courier hears of new sends as they are applied. It scans the store for the rest: those from before its
 // duty, those that it had no room for, and those of a restore.
 
+// hasRoom leaves each route a share of its own, so that a few shards that are down cannot take it all.
 func (c *courier) hasRoom(held, ofRoute int) bool {
-	return held < c.heldBytes && ofRoute < c.heldBytes/4
+	return ofRoute < c.heldBytes/4 && (held < c.heldBytes || held < 2*c.heldBytes && ofRoute < c.heldBytes/len(c.routes))
 }
 
 const restoreInterval = 500 * time.Millisecond

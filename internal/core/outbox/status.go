@@ -2,6 +2,7 @@ package outbox
 
 import (
 	"cmp"
+	"fmt"
 	"time"
 )
 
@@ -22,7 +23,7 @@ type Status struct {
 	OldestSeconds float64 `json:"oldest_send_seconds"`
 	// LagSeconds is the age of the oldest change that has yet to reach its feed.
 	LagSeconds float64 `json:"feed_lag_seconds"`
-	// These say why the last attempt failed, if something is late.
+	// These name what is late, and say why its last attempt failed.
 	SendTrouble string `json:"send_trouble,omitempty"`
 	FeedTrouble string `json:"feed_trouble,omitempty"`
 }
@@ -41,36 +42,79 @@ func (s *Status) Add(other Status) {
 func (r *Relay) Status() Status {
 	s := Status{Counts: r.counts}
 	date, _ := r.replica.Date()
-	if c := r.courier; c != nil {
-		note := func(sends int, oldestMillis int64) {
-			if s.Waiting += sends; sends > 0 {
-				s.OldestSeconds = max(s.OldestSeconds, float64(date.Latest.Milliseconds()-oldestMillis)/1000)
-			}
-		}
-		for _, q := range c.queues {
-			note(q.sends.Len(), q.sends.Front().AtMillis)
-		}
-		for i := range c.routes {
-			note(c.routes[i].left, c.routes[i].oldestMillis)
-		}
-		if s.OldestSeconds > LateSeconds && c.trouble != nil {
-			s.SendTrouble = c.trouble.Error()
-		}
+	var sends, feeds delay
+	if r.courier != nil {
+		s.Waiting = r.courier.report(&sends, date.Latest)
 	}
 	if p := r.repair; p != nil && (r.hasFeeds() || len(p.catalog.Feeds) > 0) {
-		if s.LagSeconds = (r.env.Now() - p.beganAt).Seconds(); s.LagSeconds > LateSeconds && p.trouble != nil {
-			s.FeedTrouble = p.trouble.Error()
-		}
+		feeds.note(r.env.Now()-p.beganAt, "the repair of", p.troubled, p.trouble)
 	}
-	if p := r.pump; p != nil {
-		if b := p.oldest(); b != nil && b.date != 0 {
-			s.LagSeconds = max(date.Latest-time.Duration(b.date), 0).Seconds()
-		} else if p.gapped {
-			s.LagSeconds = (r.env.Now() - r.behindSince).Seconds()
-		}
-		if s.LagSeconds > LateSeconds && p.trouble != nil {
-			s.FeedTrouble = p.trouble.Error()
-		}
+	if r.pump != nil {
+		r.pump.report(&feeds, date.Latest)
 	}
+	s.OldestSeconds, s.SendTrouble, s.LagSeconds, s.FeedTrouble = sends.age.Seconds(), sends.trouble, feeds.age.Seconds(), feeds.trouble
 	return s
+}
+
+// A delay is the age of the oldest step that waits, and the trouble of the oldest that is late and has failed.
+type delay struct {
+	age, troubleAge time.Duration
+	trouble         string
+}
+
+func (d *delay) note(age time.Duration, step string, name []byte, cause error) {
+	if d.age = max(d.age, age); cause != nil && age > max(d.troubleAge, LateSeconds*time.Second) {
+		d.troubleAge, d.trouble = age, fmt.Sprintf("%s %.128s: %v", step, name, cause)
+	}
+}
+
+func (r *Relay) shardName() []byte { return fmt.Append(nil, "shard ", r.shard) }
+
+func (c *courier) report(d *delay, date time.Duration) (waiting int) {
+	age := func(millis int64) time.Duration { return date - time.Duration(millis)*time.Millisecond }
+	for _, q := range c.queues {
+		waiting += q.sends.Len()
+		d.note(age(q.sends.Front().AtMillis), "the delivery to", q.sends.Front().To, q.cause)
+	}
+	for i := range c.routes {
+		if to := &c.routes[i]; to.left > 0 {
+			waiting += to.left
+			d.note(age(to.oldestMillis), "the outboxes of", c.shardName(), c.trouble)
+		}
+	}
+	return waiting
+}
+
+func (p *pump) report(d *delay, date time.Duration) {
+	now := p.env.Now()
+	for _, o := range p.outlets {
+		if len(o.batches) > 0 && o.batches[0].date != 0 {
+			d.note(date-time.Duration(o.batches[0].date), "appending to", o.feed.Key(o.number), cmp.Or(o.trouble, o.obstacle.cause))
+		} else if o.straggles() && o.date != 0 {
+			d.note(date-time.Duration(o.date), "appending to", o.feed.Key(o.number), o.obstacle.cause)
+		}
+	}
+	for _, f := range append([]*follower{p.front}, p.rear...) {
+		if f.trouble != nil {
+			d.note(now-p.behindSince, "the log of", p.shardName(), f.trouble)
+		}
+	}
+	failing := func(c *chore, step string, name []byte) {
+		if c.cause != nil {
+			d.note(now-c.failedFrom, step, name, c.cause)
+		}
+	}
+	for _, s := range p.snapshots {
+		if failing(&s.chore, "the snapshot of", []byte(s.feed.Name)); s.page == nil {
+			continue
+		}
+		for _, a := range s.page.todo {
+			if len(a.keys) > 0 {
+				failing(&a.chore, "the snapshot of the key", a.keys[0])
+			}
+		}
+	}
+	for _, s := range p.tending.streams {
+		failing(&s.chore, "trimming", s.feed.Key(s.number))
+	}
 }

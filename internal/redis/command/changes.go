@@ -114,8 +114,56 @@ func (o *object) logValue() {
 	}
 	if !fits || len(r.events) > maxLoggedBytes {
 		r.events = r.events[:start]
-		o.log(o.change("set", o.kind).withInt("omitted", 1))
+		o.logOmitted()
 	}
+}
+
+func (o *object) logOmitted() {
+	if o.logged() {
+		o.log(omitted(o.change("set", o.kind)))
+	}
+}
+
+// omitted returns the entry that stands for a change without its value.
+func omitted(change page) (fields page) {
+	for e := range change.all {
+		switch string(e.name) {
+		case "op":
+			fields = fields.with("op", []byte("set"))
+		case "key", "type", "time", "expires":
+			fields = fields.append(e)
+		}
+	}
+	return fields.withInt("omitted", 1)
+}
+
+// Continues reports whether an event is a piece of a change that goes on in the next.
+func Continues(e *event.Event) bool {
+	const place = 6 // after the fields that every entry begins with, at the latest
+	for rest, i := page(e.Body), 0; e.Kind == event.Changed && len(rest) > 0 && i < place; i++ {
+		var field entry
+		if field, rest = rest.next(); string(field.name) == "more" {
+			return true
+		}
+	}
+	return false
+}
+
+// OmitValues returns some events with all but the smallest values omitted.
+func OmitValues(events []byte) (lesser []byte) {
+	const smallBytes = 1 << 10
+	start := 0
+	for e := range event.All(events) {
+		if lesser = e.AppendTo(lesser); Continues(e) {
+			continue
+		} else if e.Kind == event.Changed {
+			if e.Body = omitted(e.Body); len(lesser)-start > len(e.Body)+smallBytes {
+				lesser = e.AppendTo(lesser[:start])
+			}
+		}
+		start = len(lesser)
+	}
+	return lesser
 }
 
 // gatherPieces puts all of a collection in its edits, unless it is too large. That takes none of a long run's steps.

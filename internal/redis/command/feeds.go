@@ -131,7 +131,7 @@ func (r *Runner) publish(prefix string, kind event.Kind, v wire.Value) {
 }
 
 // announce is how a feed gets its snapshot. As it runs at the home, each value has its place among the key's changes.
-func (r *Runner) announce(encoded []byte, keys [][]byte) (count []byte, _ error) {
+func (r *Runner) announce(op event.Op, encoded []byte, keys [][]byte) (count []byte, _ error) {
 	var f event.Feed
 	if event.Decode(encoded, &f) != nil {
 		return nil, errMalformed
@@ -139,8 +139,11 @@ func (r *Runner) announce(encoded []byte, keys [][]byte) (count []byte, _ error)
 	done, log, only := 0, r.env.Log, &Log{Feeds: []event.Feed{f}}
 	for ; done < len(keys) && len(r.events) < pieceBytes; done++ {
 		if o := r.openToRemove(keys[done]); o.kind != noKind {
-			r.env.Log, o.replaced = only, true
-			o.logValue()
+			if r.env.Log, o.replaced = only, true; op == event.Mention {
+				o.logOmitted()
+			} else {
+				o.logValue()
+			}
 			r.env.Log = log
 		}
 		r.abandonObjects()

@@ -8,6 +8,7 @@ import (
 	"github.com/klauspost/compress/s2"
 
 	"github.com/homestead-db/homestead/internal/base/partition"
+	"github.com/homestead-db/homestead/internal/core/lane"
 	"github.com/homestead-db/homestead/internal/redis/event"
 	"github.com/homestead-db/homestead/internal/storage/headroom"
 	"github.com/homestead-db/homestead/internal/storage/store"
@@ -29,6 +30,8 @@ const (
 	tendedBytes   = 4 << 20
 	// maxRedactions bounds the rows that it rewrites.
 	maxRedactions = 200
+	// After one that was too large for its link, the next does one part in littleShare.
+	littleShare = 50
 	// scrubMillis is the time from an erasure to the end of the scrub that it begins.
 	scrubMillis = 60 * 60 * 1000
 	// feedReplyBytes is the size at which XREAD and XREADGROUP stop, whatever their COUNT.
@@ -40,6 +43,7 @@ const (
 var erasureRows = section{erasureTag}
 
 const (
+	errEarlyBatch    replyError = EarlyCode + " an earlier batch has yet to arrive"
 	errFeedStream    replyError = "ERR the key is a feed's stream, which can only be read; HS.FEED DROP deletes it"
 	errFeedUnderOnce replyError = "ERR a feed cannot be read under a ONCE id, as the stored reply would outlast an erasure; " +
 		"read without one, and after an error read the pending entries"
@@ -136,8 +140,12 @@ func (r *Runner) runOnFeed(op event.Op, key, feed, batch []byte) (result []byte,
 		oldest := streamID{millis: uint64(max(r.earliest()-1000*f.RetainSeconds, 0))}
 		due := restored || !s.erased.zero()
 		if op == event.Tend {
-			s.expire(oldest)
-			due = s.scrub()
+			share := 1
+			if len(batch) > 0 {
+				share = littleShare
+			}
+			s.expire(oldest, tendedEntries/share)
+			due = s.scrub(maxRedactions / share)
 		}
 		if due || s.length > 0 && s.firstID().before(oldest) {
 			result = []byte("more")
@@ -181,72 +189,91 @@ func (s *stream) closeFor(id event.FeedID) {
 // lastDropped returns the last feed to have been closed in the partition, which has an empty catalog of that version.
 func (r *Runner) lastDropped() event.FeedID { return event.FeedID(r.catalog().Version) }
 
-// takeBatch decodes one, with the name of its shard's row and the cursor there.
-func (s *stream) takeBatch(encoded []byte) (b event.Batch, source section, cursor event.Cursor, _ error) {
+// takeBatch decodes one, with the name of its shard's row and what is there.
+func (s *stream) takeBatch(encoded []byte) (b event.Batch, name section, source event.Source, _ error) {
 	if event.Decode(encoded, &b) != nil {
-		return b, source, cursor, errMalformed
+		return b, name, source, errMalformed
 	}
-	source = numberedSection(sourceTag, int64(b.Shard))
-	if stored, _, found := s.row(source); found && event.Decode(stored, &cursor) != nil {
-		return b, source, cursor, errDamaged
+	name = numberedSection(sourceTag, int64(b.Shard))
+	if stored, _, found := s.row(name); found && event.Decode(stored, &source) != nil {
+		return b, name, source, errDamaged
 	}
-	return b, source, cursor, nil
+	return b, name, source, nil
 }
 
 // interrupt also forgets a cursor that a new history would never pass. One that starts empty draws its first epoch.
 func (s *stream) interrupt(encoded []byte) error {
-	b, source, cursor, err := s.takeBatch(encoded)
+	b, name, source, err := s.takeBatch(encoded)
 	if err != nil {
 		return err
 	}
-	for id := range cursor {
-		if cursor[id].Epoch.FarAbove(b.End[id].Epoch) {
-			clear(cursor[id : id+1])
+	for id := range source.Cursor {
+		if source.Cursor[id].Epoch.FarAbove(b.End[id].Epoch) {
+			clear(source.Cursor[id : id+1])
 		}
 	}
-	s.setRow(source, event.Encode(&cursor))
+	s.setRow(name, source.Encode())
 	s.lost = s.takeID()
 	s.saveSummary()
 	return nil
 }
 
 func (s *stream) appendBatch(encoded []byte) error {
-	b, source, cursor, err := s.takeBatch(encoded)
+	b, row, source, err := s.takeBatch(encoded)
 	if err != nil {
 		return err
 	} else if s.r.env.Shortage >= headroom.Overdrawn { // not sooner, as a full disk keeps little log for changes to wait in
 		return s.r.errFull()
 	}
-	end := cursor
-	if end.Raise(&b.After) {
-		return replyError("EARLY an earlier batch has yet to arrive")
-	} else if !end.Raise(&b.End) {
-		return nil
-	}
-	add, added, name, fields := make(page, 0, 3*len(encoded)/2), 0, entryRows.at(streamID{}), page(nil)
-	if b.Gap {
+	had := source
+	if source.Cursor.Raise(&b.After) {
+		return errEarlyBatch
+	} else if source.Cursor.Raise(&b.End) && b.Gap {
 		s.lost = s.takeID()
 	}
+	add, added := make(page, 0, 3*len(encoded)/2), s.added
 	for _, e := range b.Entries {
-		if !cursor[e.Lane].Before(e.Point) {
-			continue
+		taken := 0
+		if had.Partial[e.Lane] == e.Point {
+			taken = had.Changes[e.Lane]
 		}
-		for change := range event.All(e.Events) {
-			if id := s.takeID(); change.Kind == event.Erased {
-				s.erased = id
-				s.setRow(erasureRows.named(change.Body), numbers{}.addID(id))
-			} else {
-				added++
-				fields = append(fields[:0], change.Body...).withInt("version", s.added+int64(added))
-				add = add.append(entry{id.appendTo(name[:len(entryRows)]), fields})
-			}
+		if !had.Cursor[e.Lane].Before(e.Point) {
+			continue
+		} else if taken < e.Skipped && b.After != (event.Cursor{}) {
+			return errEarlyBatch
+		}
+		add, taken = s.appendChanges(add, &e, taken)
+		if source.Partial[e.Lane], source.Changes[e.Lane] = (lane.Point{}), 0; source.Cursor[e.Lane].Before(e.Point) {
+			source.Partial[e.Lane], source.Changes[e.Lane] = e.Point, taken
 		}
 	}
-	s.setRow(source, event.Encode(&end))
-	s.edit(rows{s.count, s.count}, add)
-	s.length, s.added = s.length+added, s.added+int64(added)
-	s.saveSummary()
+	if source != had {
+		s.setRow(row, source.Encode())
+		s.edit(rows{s.count, s.count}, add)
+		s.length += int(s.added - added)
+		s.saveSummary()
+	}
 	return nil
+}
+
+// appendChanges appends the rows for an entry's changes, after the number that the stream has taken. It returns the new number.
+func (s *stream) appendChanges(add page, e *event.Entry, taken int) (page, int) {
+	n, name := e.Skipped, make([]byte, 0, 1+streamIDBytes)
+	for change := range event.All(e.Events) {
+		if n >= taken && change.Kind == event.Erased {
+			s.erased = s.takeID()
+			s.setRow(erasureRows.named(change.Body), numbers{}.addID(s.erased))
+		} else if n >= taken {
+			s.added++
+			s.r.fields = page(append(s.r.fields[:0], change.Body...)).withInt("version", s.added)
+			add = add.append(entry{s.takeID().appendTo(append(name, entryTag)), s.r.fields})
+		}
+		if !Continues(change) {
+			n++
+		}
+	}
+	s.r.fields = recycle(s.r.fields)
+	return add, max(n, taken)
 }
 
 func (s *stream) takeID() streamID {
@@ -256,8 +283,8 @@ func (s *stream) takeID() streamID {
 }
 
 // expire removes some of the entries before an ID.
-func (s *stream) expire(oldest streamID) {
-	if old := s.between(entryRows, streamID{}, oldest.previous()).first(tendedEntries); old.count() > 0 && !oldest.zero() {
+func (s *stream) expire(oldest streamID, most int) {
+	if old := s.between(entryRows, streamID{}, oldest.previous()).first(most); old.count() > 0 && !oldest.zero() {
 		if last := s.idAt(old.to - 1); s.lost.before(last) {
 			s.lost = last
 		}
@@ -314,8 +341,8 @@ func (s *stream) redacted(e entry) (_ page, changed bool) {
 	return fields, !bytes.Equal(fields, e.value)
 }
 
-// scrub takes one step. It reports whether the next cannot wait for the usual second.
-func (s *stream) scrub() (hurry bool) {
+// scrub takes one step, which rewrites up to so many entries. It reports whether the next cannot wait for the usual second.
+func (s *stream) scrub(most int) (hurry bool) {
 	if s.erased.zero() {
 		return false
 	} else if s.scrubEnd.zero() {
@@ -330,7 +357,7 @@ func (s *stream) scrub() (hurry bool) {
 				redactions = append(redactions, entry{bytes.Clone(e.name), fields})
 			}
 			s.scrubbed, n, size = idOf(e.name), n+1, size+len(e.value)
-			return n < min(left.count(), tendedEntries) && size < tendedBytes && len(redactions) < maxRedactions && (s.r.env.Brevity.bounds() || s.r.stepsLeft > MaxHomeSteps/2)
+			return n < min(left.count(), tendedEntries) && size < tendedBytes && len(redactions) < most && (s.r.env.Brevity.bounds() || s.r.stepsLeft > MaxHomeSteps/2)
 		})
 		for _, e := range redactions {
 			s.store(e)

@@ -34,7 +34,7 @@ func (r *Runner) runRelay(words [][]byte) (err error) {
 		result = event.Encode(r.progress())
 	case op != event.Untended && !r.writable:
 		err = errNotAtHome
-	case op == event.Deliver || op == event.Settle:
+	case op == event.Deliver || op == event.Abandon || op == event.Settle:
 		result, err = r.takeParcel(op, padded[1])
 	case op == event.Define || op == event.Retire || op == event.Forget:
 		result, err = r.amendCatalog(op, padded[1], padded[2])
@@ -44,8 +44,8 @@ func (r *Runner) runRelay(words [][]byte) (err error) {
 		err = r.install(padded[1])
 	case op == event.Advance:
 		err = r.advance(padded[1])
-	case op == event.Announce && len(words) > 1:
-		result, err = r.announce(words[1], words[2:])
+	case (op == event.Announce || op == event.Mention) && len(words) > 1:
+		result, err = r.announce(op, words[1], words[2:])
 	default:
 		result, err = r.runOnFeed(op, padded[1], padded[2], padded[3])
 	}

@@ -23,13 +23,16 @@ import (
 // SendName is that of HS.SEND.
 const SendName = "hs.send"
 
+// EarlyCode starts the error of a relay's call that has come too soon, and is to be made again.
+const EarlyCode = "EARLY"
+
 const (
 	errSendTooLarge  replyError = "ERR the command in HS.SEND exceeds the limit of 1 MiB"
 	errSendScattered replyError = "CROSSSLOT The command in HS.SEND must have its keys in one partition"
 	errSendAgain     replyError = "ERR a script that was sent with HS.SEND cannot send another script"
 	errSendUntagged  replyError = "ERR the sender of HS.SEND must have a hash tag, or a key that could be one"
 	errReceiverGone  replyError = LoadErasedCode + " the receiver was erased after the moment that was restored"
-	errEarly         replyError = "EARLY the partition's home has yet to reach the date"
+	errEarly         replyError = EarlyCode + " the partition's home has yet to reach the date"
 
 	// numbersPerMilli leaves a number within seven bytes.
 	numbersPerMilli = 1 << 10
@@ -120,11 +123,11 @@ func (r *Runner) takeParcel(op event.Op, encoded []byte) (receipt []byte, _ erro
 	} else if r.env.Full != "" {
 		return nil, r.errFull()
 	}
-	return event.Encode(r.deliver(p.Sends)), nil
+	return event.Encode(r.deliver(p.Sends, op == event.Abandon)), nil
 }
 
 // deliver runs sends until one passes a limit of the program. That one has failed only if it had the program to itself.
-func (r *Runner) deliver(sends []event.Send) *event.Receipt {
+func (r *Runner) deliver(sends []event.Send, abandoned bool) *event.Receipt {
 	receipt := &event.Receipt{AtMillis: r.latest()}
 	for r.atomic, r.receiving = true, true; receipt.Done < len(sends); receipt.Done++ {
 		if receipt.Ran > 0 && r.env.Slow != nil && r.env.Slow() {
@@ -136,7 +139,7 @@ func (r *Runner) deliver(sends []event.Send) *event.Receipt {
 		fresh, failed := r.refusal == nil && s.Number > last, false
 		if fresh {
 			r.put(store.Members, r.receivedKey(s.From), binary.AppendUvarint(r.digits[:0], s.Number))
-			failed = r.receive(s, receipt.Done == 0)
+			failed = r.receive(s, receipt.Done == 0, abandoned)
 		}
 		if r.refusal != nil {
 			if receipt.Done > 0 && !r.void() {
@@ -154,12 +157,17 @@ func (r *Runner) deliver(sends []event.Send) *event.Receipt {
 }
 
 // receive runs a send. One that fails goes back to its sender, where an erasure will find it. The sender then lists it in the cluster's stream.
-func (r *Runner) receive(s *event.Send, first bool) (failed bool) {
+func (r *Runner) receive(s *event.Send, first, abandoned bool) (failed bool) {
 	start := r.savepoint()
 	var err error = errReceiverGone
 	returned := isFailure(s, event.ErrorsKeyOf(s.To))
+	listing := isFailure(s, []byte(event.ErrorsKey))
 	if returned {
-		err = r.takeBack(s)
+		r.takeBack(s)
+		err = nil
+	} else if abandoned && !listing {
+		r.post(s.From, s.Command)
+		return true
 	} else if !s.Restored || r.erasedAt() < s.AtMillis {
 		r.payment = payment{} // each send is a transaction of its own
 		err = r.runCommand(s.Command, true)
@@ -176,33 +184,67 @@ func (r *Runner) receive(s *event.Send, first bool) (failed bool) {
 	if r.undo(start); first && !r.env.Brevity.bounds() {
 		r.stepsLeft = MaxHomeSteps
 	}
-	if returned || isFailure(s, []byte(event.ErrorsKey)) { // someone has put another value in the stream's place, so it waits
+	if returned || listing { // someone has put another value in the place of the cluster's stream, where only other listings wait
 		r.refuse(err)
 		return false
 	}
-	words := failureWords(event.ErrorsKeyOf(s.From), "from", string(s.From), "to", string(s.To), "time", strconv.FormatInt(s.AtMillis, 10), "error", err.Error())
-	for i := range s.Command {
-		words = append(words, strconv.AppendInt(nil, int64(i), 10), asSent(s.Command, i))
-	}
-	r.post(s.From, words)
+	r.post(s.From, failureOf(s, err.Error()))
 	return true
 }
 
+// The record of a failure keeps so much of its error. If it has to be abridged, it keeps as much of each of its first few words.
+const keptBytes, keptWords = 1 << 10, 32
+
+// failureOf returns the command that records a send in its sender's stream.
+func failureOf(s *event.Send, cause string) [][]byte {
+	words := failureWords(event.ErrorsKeyOf(s.From), "from", string(s.From), "to", string(s.To), "time", strconv.FormatInt(s.AtMillis, 10), "error", cause[:min(len(cause), keptBytes)])
+	for i := range s.Command {
+		words = append(words, strconv.AppendInt(nil, int64(i), 10), asSent(s.Command, i))
+	}
+	return words
+}
+
+// GiveUp returns what event.Abandon takes in place of a send. That is small enough for any link.
+func GiveUp(s event.Send, cause string) event.Send {
+	if isFailure(&s, []byte(event.ErrorsKey)) {
+		return s
+	} else if !isFailure(&s, event.ErrorsKeyOf(s.To)) {
+		s.Command = failureOf(&s, "ERR "+cause)
+	}
+	if s.Size() > pieceBytes {
+		s.Command = slices.Clone(s.Command[:min(len(s.Command), failureError+1+2*keptWords)])
+		for i := failureError; i < len(s.Command); i++ {
+			s.Command[i] = s.Command[i][:min(len(s.Command[i]), keptBytes)]
+		}
+		s.Command = append(s.Command, []byte("omitted"), []byte("1"))
+	}
+	return s
+}
+
 // A failure is an XADD, with these among its words.
-const failureTo, failureTime = 6, 8
+const failureTo, failureTime, failureError = 6, 8, 10
 
 // takeBack stores a send that has failed, unless its sender has been erased since it was sent.
-func (r *Runner) takeBack(s *event.Send) error {
+func (r *Runner) takeBack(s *event.Send) {
 	fields := []string{"from", string(s.To), "to", string(s.Command[failureTo]), "time", string(s.Command[failureTime])}
 	if sentAt, _ := parseInt(s.Command[failureTime]); sentAt <= r.erasedAt() {
 		fields = append(fields, "erased", "1")
-	} else if err := r.runCommand(s.Command, true); err != nil {
-		return err
+	} else if key, err := r.storeFailure(s.Command); err != nil {
+		fields = append(fields, "error", err.Error())
 	} else {
-		fields = append(fields, "key", string(s.Command[1]))
+		fields = append(fields, "key", string(key))
 	}
 	r.post([]byte(event.ErrorsKey), failureWords([]byte(event.ErrorsKey), fields...))
-	return nil
+}
+
+// storeFailure uses a spare stream if someone has put another value in the usual one's place. Waiting would stop all other sends to the sender.
+func (r *Runner) storeFailure(words [][]byte) (key []byte, err error) {
+	if err = r.runCommand(words, true); err != nil {
+		words = slices.Clone(words)
+		words[1] = append(slices.Clip(words[1]), ":spare"...)
+		err = r.runCommand(words, true)
+	}
+	return words[1], err
 }
 
 func failureWords(key []byte, fields ...string) [][]byte {

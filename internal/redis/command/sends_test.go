@@ -87,14 +87,15 @@ func TestASendThatFailsHoldsNoOtherUp(t *testing.T) {
 	errors.enter([]byte(event.ErrorsKey))
 	sender.write(parcel(event.Settle, 0, sender.outbox()))
 	pass := func(from, to *home, key, fields string) {
-		to.check("set "+key+" mistake", "+OK")
-		to.expect(parcel(event.Deliver, 0, from.outbox()), "-WRONGTYPE …")
-		to.check("del "+key, ":1")
 		to.deliverAll(slices.Repeat(from.outbox(), 2))
 		to.check("xlen "+key, ":3")
 		to.check("xrange "+key+" - + count 1", "*1 *2 $15 1800000000000-0 "+fields)
 	}
 	pass(receiver, sender, event.ErrorsKey+":{p}", "*14 $4 from $1 p $2 to $1 q $4 time $13 1800000000000 $5 error $65 WRONGTYPE …")
+	errors.check("set "+event.ErrorsKey+" mistake", "+OK")
+	errors.expect(parcel(event.Deliver, 0, sender.outbox()), "-WRONGTYPE …")
+	errors.expect(parcel(event.Abandon, 0, []event.Send{GiveUp(sender.outbox()[0], "WRONGTYPE")}), "-WRONGTYPE …")
+	errors.check("del "+event.ErrorsKey, ":1")
 	pass(sender, errors, event.ErrorsKey, "*8 $4 from $1 p $2 to $1 q $4 time $13 1800000000000 $3 key $25 homestead:send-errors:{p}")
 }
 
@@ -226,5 +227,28 @@ func TestASlowDeliveryLetsTheReceiversOtherWritesIn(t *testing.T) {
 	for _, want := range []string{"$1 1", "$1 2", "$1 3", "$1 3"} {
 		receiver.write(parcel(event.Deliver, 0, sender.outbox()))
 		receiver.check("get {q}", want)
+	}
+}
+
+func TestAFailureThatCannotBeStoredWholeHoldsNoSendUp(t *testing.T) {
+	const key = event.ErrorsKey + ":{p}"
+	for _, c := range []struct{ mistake, bytes, listed string }{
+		{"ping", "9000000", key + "]"},
+		{"set " + key + " x", "1", key + ":spare]"},
+		{"xadd " + key + " 18446744073709551615-18446744073709551615 a b", "1", key + ":spare]"},
+		{"mset " + key + " x " + key + ":spare x", "1", "error WRONGTYPE"},
+	} {
+		sender, receiver := newHome(t), newReceiver(t)
+		sender.expect(program(Atomic, c.mistake+"; hs.send eval return{err=('x'):rep(ARGV[1])} 1 {q} "+c.bytes), "*2 …")
+		receiver.deliverAll(sender.outbox())
+		receiver.expect(program(Atomic, "hs.send incr {p}"), "*1 +OK")
+		sender.deliverAll(receiver.outbox())
+		sender.check("get {p}", "$1 1")
+		listing := sender.outbox()[1].Command
+		if !strings.Contains(fmt.Sprintf("%s", listing), c.listed) {
+			t.Errorf("after %q, the failure is listed as %s", c.mistake, listing)
+		} else if strings.HasPrefix(c.listed, key) {
+			sender.check("xlen "+string(listing[len(listing)-1]), ":1")
+		}
 	}
 }

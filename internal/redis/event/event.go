@@ -11,6 +11,9 @@ import (
 // Since is the format that brought feeds and sends.
 const Since wire.Version = 6
 
+// PartsSince is the format from which a batch may have part of an entry.
+const PartsSince wire.Version = 7
+
 // A Kind says what an event's Body is. The numbers are stored.
 type Kind uint8
 
@@ -58,7 +61,11 @@ func (e *Event) Code(c *wire.Codec) {
 func (e *Event) ForFeeds() bool { return e.Kind <= Erased }
 
 // Encode returns any of this package's values as it is stored and sent.
-func Encode(v wire.Value) []byte { return Since.Append(make([]byte, 0, 128), stamped{v}) }
+func Encode(v wire.Value) []byte { return encodeIn(Since, v) }
+
+func encodeIn(format wire.Version, v wire.Value) []byte {
+	return format.Append(make([]byte, 0, 128), stamped{v})
+}
 
 // Decode undoes Encode. Byte slices in v alias the input.
 func Decode(encoded []byte, v wire.Value) error { return wire.Decode(encoded, stamped{v}) }
@@ -96,6 +103,8 @@ type Op string
 const (
 	// Deliver takes a Parcel for one receiver, runs as many of its sends as it can, and replies with a Receipt.
 	Deliver Op = "deliver"
+	// Abandon is Deliver for sends that cannot be delivered. In place of its command, each has the record of its failure.
+	Abandon Op = "abandon"
 	// Settle takes a Parcel from one sender, and deletes its sends there.
 	Settle Op = "settle"
 
@@ -116,10 +125,12 @@ const (
 	// Announce takes a Feed and some keys, and logs their values for it as if they had just been set.
 	// It replies with the number that it has got through, in decimal.
 	Announce Op = "announce"
+	// Mention is Announce with the values omitted.
+	Mention Op = "mention"
 
 	// The rest take a stream's key and its Feed. Append also takes a Batch. Tend removes
 	// what is too old or erased, and it and Untended reply with a word if there is such work left.
-	// Each that writes opens the stream if it has to, unless Remove has come first.
+	// Given any further word, Tend does only a little. Each that writes opens the stream if it has to, unless Remove has come first.
 	Open     Op = "open"
 	Remove   Op = "remove"
 	Append   Op = "append"

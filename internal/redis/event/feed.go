@@ -177,11 +177,21 @@ type Batch struct {
 	Entries []Entry
 }
 
-// An Entry is one of a lane's, with only the events for one stream.
+// An Entry is one of a lane's, with only the events for one stream. If it is beyond its batch's End, more of them follow.
 type Entry struct {
 	Lane lane.ID
 	lane.Point
 	Events []byte
+	// Skipped counts the changes before those, which were in earlier batches.
+	Skipped int
+}
+
+// Encode uses the earliest format that can hold the batch.
+func (b *Batch) Encode() []byte {
+	if slices.ContainsFunc(b.Entries, func(e Entry) bool { return e.Skipped > 0 || b.End[e.Lane].Before(e.Point) }) {
+		return encodeIn(PartsSince, b)
+	}
+	return Encode(b)
 }
 
 // Code implements wire.Value.
@@ -194,6 +204,34 @@ func (b *Batch) Code(c *wire.Codec) {
 		wire.Int(c, &e.Lane)
 		c.Require(e.Lane < topology.MaxRegions)
 		e.Code(c)
-		c.Bytes(&e.Events)
+		if c.Bytes(&e.Events); c.Since(PartsSince) {
+			wire.Int(c, &e.Skipped)
+		}
 	})
+}
+
+// A Source is how much of a shard a stream has.
+type Source struct {
+	Cursor Cursor
+	// Of one further entry in each lane, it may have the first few changes.
+	Partial Cursor
+	Changes [topology.MaxRegions]int
+}
+
+// Code implements wire.Value.
+func (s *Source) Code(c *wire.Codec) {
+	if s.Cursor.Code(c); c.Since(PartsSince) {
+		s.Partial.Code(c)
+		for id := range s.Changes {
+			wire.Int(c, &s.Changes[id])
+		}
+	}
+}
+
+// Encode uses the earliest format that can hold the source.
+func (s *Source) Encode() []byte {
+	if s.Partial != (Cursor{}) {
+		return encodeIn(PartsSince, s)
+	}
+	return Encode(s)
 }
