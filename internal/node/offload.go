@@ -31,7 +31,10 @@ func (n *node) openBucket() {
 	}
 	n.founding.Store(uint64(n.folder.Founding))
 	n.store.Offload(store.Offloading{
-		Config: offload.Config{Bucket: n.config.HistoryBucket, Folder: n.historyFolder, Node: n.self.Name},
+		Config: offload.Config{
+			Bucket: n.config.HistoryBucket, Folder: n.historyFolder, Node: n.self.Name,
+			Owner: sync.OnceValue(n.bucketOwner), BranchAt: n.branchAt, Serves: n.servesBranch,
+		},
 		AtHome: func(tx *store.Tx, slot topology.Slot, key []byte) bool {
 			name, _ := command.Owner(slot, store.History, key)
 			header := partition.First(cluster, name, partition.Hash(name))
@@ -65,8 +68,11 @@ func (n *node) tendBucket(ctx context.Context, running *sync.WaitGroup) {
 			if !n.opening.done.Load() || n.founding.Load() == 0 || !tier.SweepDue() && time.Since(sweptAt) < sweepInterval {
 				return
 			}
-			if err := tier.Sweep(n.store.TieredBanks(), n.nodesOnceReady()); err != nil && !errors.Is(err, store.ErrDamaged) {
+			nodes := n.nodesOnceReady()
+			if err := tier.Sweep(n.store.TieredBanks(), nodes); err != nil && !errors.Is(err, store.ErrDamaged) {
 				n.logger.Warn("cannot sweep the bucket for history", "error", err)
+			} else if err == nil && nodes != nil {
+				n.listSpared(tier.Spared())
 			}
 			sweptAt = time.Now()
 		})
@@ -74,6 +80,10 @@ func (n *node) tendBucket(ctx context.Context, running *sync.WaitGroup) {
 }
 
 func (n *node) moveFiles(ctx context.Context, tier *offload.Tier) {
+	if !n.opening.done.Load() {
+		return
+	}
+	tier.Owner() // which is saved before a restart could hide that the folder is a copy
 	for more := true; more && ctx.Err() == nil; {
 		more = false
 		for _, bank := range n.store.TieredBanks() {

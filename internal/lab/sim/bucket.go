@@ -16,7 +16,10 @@ const bucketEvery = 3
 func (l *life) openBucket(s *store.Store) {
 	if l.bucket != nil {
 		s.Offload(store.Offloading{
-			Config: offload.Config{Bucket: l.bucket, Folder: func() string { return "" }, Node: "any"},
+			Config: offload.Config{
+				Bucket: l.bucket, Folder: func() string { return "" }, Node: "any",
+				Owner: func() offload.Owner { return offload.Owner{} }, BranchAt: func(topology.Slot) offload.Branch { return offload.Branch{} },
+			},
 			AtHome: func(_ *store.Tx, slot topology.Slot, _ []byte) bool { return slot%2 == 0 },
 		})
 	}

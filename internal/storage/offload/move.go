@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/storage/history"
 	"github.com/homestead-db/homestead/internal/storage/pace"
 )
@@ -21,6 +22,7 @@ const uploadTimeout = 5 * time.Minute
 // A Bank is one copy of a shard's data.
 type Bank interface {
 	Holding() *Holding
+	FirstSlot() topology.Slot
 	// Sealed returns the files that have stopped growing, which stay open until release is called.
 	Sealed() (files []*history.File, release func())
 	// Reopen calls change, while the bank's files stay as they are, unless f is no longer one of them.
@@ -75,8 +77,7 @@ func (t *Tier) Pin(bank Bank, wanted []history.Extent, roomBytes func() int64) (
 }
 
 func (t *Tier) upload(bank Bank, f *history.File, role Role) (err error) {
-	about := footer{FileBytes: f.Bytes, Salt: f.Salt, Role: role}
-	_, _ = rand.Read(about.Object[:]) // never fails
+	about := footer{Object: newObjectID(Origin{t.Owner(), t.BranchAt(bank.FirstSlot())}), FileBytes: f.Bytes, Salt: f.Salt, Role: role}
 	t.use(about.Object, 1)
 	defer t.use(about.Object, -1)
 	// The stub's making verifies the file, and so what was uploaded. It comes second, as it would be in vain while the bucket is down.

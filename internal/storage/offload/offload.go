@@ -10,6 +10,7 @@ package offload
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"sync"
@@ -18,6 +19,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/storage/bucket"
 	"github.com/homestead-db/homestead/internal/storage/history"
 )
@@ -29,6 +31,10 @@ type Config struct {
 	// node learns it only from its peers.
 	Folder func() string
 	Node   string
+	// Owner is the data folder's. BranchAt returns the one that its replica of a slot is on, and Serves reports whether the cluster is on one.
+	Owner    func() Owner
+	BranchAt func(topology.Slot) Branch
+	Serves   func(Branch) (bool, error)
 }
 
 // A Tier is one store's use of a bucket. Any goroutine may use it.
@@ -51,6 +57,7 @@ type Tier struct {
 	// Sweeps have got as far as swept, in the purges that there have been. A start counts as one.
 	purges, swept uint64
 	sweepDue      bool
+	spared        []string             // by the last whole sweep
 	strangers     map[string]time.Time // the sweep's own: since when each folder has had no node
 }
 
@@ -93,6 +100,22 @@ func (t *Tier) request(timeout time.Duration, ask func(context.Context) error) e
 		return fmt.Errorf("%w: %v", history.ErrUnavailable, err) //nolint:errorlint // its cause must not pass for one of the disk's
 	}
 	return nil
+}
+
+// Insist repeats some work for as long as it fails with history.ErrUnavailable, or until the store stops.
+// The tier may be nil, as nothing is unavailable then.
+func (t *Tier) Insist(work func() error) error {
+	for {
+		err := work()
+		if !errors.Is(err, history.ErrUnavailable) {
+			return err
+		}
+		select {
+		case <-t.running.Done():
+			return errors.New("the node is stopping, and needed the bucket for history to finish its work")
+		case <-time.After(time.Second):
+		}
+	}
 }
 
 // Counts are of requests to the bucket.

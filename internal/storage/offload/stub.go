@@ -3,7 +3,6 @@ package offload
 import (
 	"cmp"
 	"encoding/binary"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -34,11 +33,6 @@ const (
 )
 
 var order = binary.LittleEndian
-
-// An objectID is drawn for each upload, so no object is ever written twice.
-type objectID [16]byte
-
-func (id objectID) String() string { return hex.EncodeToString(id[:]) }
 
 type footer struct {
 	Object                            objectID

@@ -1,6 +1,7 @@
 package offload
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -38,7 +39,7 @@ func (t *Tier) SweepDue() bool {
 }
 
 // Sweep compares the node's folder in the bucket with its disk. An object that is missing is damage to its bank, and
-// one that nothing names is deleted. One goroutine calls it.
+// one that nothing names is deleted, unless another folder may need it: see Origin. One goroutine calls it.
 //
 // Nodes are all those of the region, or nil unless this one is ready. Until then it may be running without
 // its volume, and so leaves alone the objects that it knows nothing of.
@@ -51,7 +52,8 @@ func (t *Tier) Sweep(banks []Bank, nodes []string) error {
 	if err != nil {
 		return err
 	}
-	if err := t.deleteUnnamed(listed, nodes != nil); err != nil || nodes == nil {
+	s := &sweep{Tier: t, served: map[Branch]bool{}}
+	if err := s.deleteUnnamed(listed, nodes != nil); err != nil || nodes == nil {
 		return err
 	}
 	if !t.lingering(banks) {
@@ -59,7 +61,49 @@ func (t *Tier) Sweep(banks []Bank, nodes []string) error {
 		t.swept = purges
 		t.mu.Unlock()
 	}
-	return t.deleteStrangers(nodes)
+	if err := s.deleteStrangers(nodes); err != nil {
+		return err
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.spared = s.left
+	return nil
+}
+
+// Spared returns the objects that nothing here names, and that another folder may need. The tier may be nil.
+func (t *Tier) Spared() []string {
+	if t == nil {
+		return nil
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.spared
+}
+
+// A sweep is one call of Sweep.
+type sweep struct {
+	*Tier
+	served map[Branch]bool
+	left   []string
+}
+
+// deleteStrays takes objects of other folders. It deletes those whose data the cluster has gone on with.
+func (s *sweep) deleteStrays(folder string, names []string) error {
+	var doomed []string
+	var unjudged error
+	for _, name := range names {
+		branch := originOf(bucket.Target(name)).Branch
+		if _, asked := s.served[branch]; !asked {
+			served, err := s.Serves(branch)
+			s.served[branch], unjudged = served && err == nil, cmp.Or(unjudged, err)
+		}
+		if s.served[branch] {
+			doomed = append(doomed, name)
+		} else {
+			s.left = append(s.left, folder+name)
+		}
+	}
+	return cmp.Or(s.deleteAll(folder, doomed), unjudged)
 }
 
 func (t *Tier) list(folder string) (listed []bucket.Object, _ error) {
@@ -98,22 +142,28 @@ func (t *Tier) audit(banks []Bank) ([]bucket.Object, error) {
 }
 
 // deleteUnnamed looks at what is in use before it reads the stubs. No stub is made of an object that is not in use.
-func (t *Tier) deleteUnnamed(listed []bucket.Object, ready bool) error {
-	doomed := map[string]bool{}
-	t.mu.Lock()
+func (s *sweep) deleteUnnamed(listed []bucket.Object, ready bool) error {
+	own, strays, owner := map[string]bool{}, map[string]bool{}, s.Owner()
+	s.mu.Lock()
 	for _, o := range listed {
-		if uses, known := t.uses[bucket.Target(o.Name)]; uses == 0 && (known || ready && isObjectName(o.Name)) {
-			doomed[o.Name] = true
+		switch uses, known := s.uses[bucket.Target(o.Name)]; {
+		case uses != 0:
+		case known && originOf(bucket.Target(o.Name)).Owner == owner:
+			own[o.Name] = true
+		case ready && isObjectName(o.Name):
+			strays[o.Name] = true
 		}
 	}
-	maps.DeleteFunc(t.uses, func(name string, uses int) bool { return uses == 0 && !doomed[name] })
-	t.mu.Unlock()
-	if len(doomed) == 0 {
+	maps.DeleteFunc(s.uses, func(name string, uses int) bool { return uses == 0 && !own[name] })
+	s.mu.Unlock()
+	if len(own)+len(strays) == 0 {
 		return nil
-	} else if err := t.eachStub(t.dir, func(id objectID) { delete(doomed, id.String()) }); err != nil {
+	} else if err := s.eachStub(s.dir, func(id objectID) { delete(own, id.String()); delete(strays, id.String()) }); err != nil {
+		return err
+	} else if err := s.deleteAll(s.ownFolder(), slices.Sorted(maps.Keys(own))); err != nil {
 		return err
 	}
-	return t.deleteAll(t.ownFolder(), slices.Sorted(maps.Keys(doomed)))
+	return s.deleteStrays(s.ownFolder(), slices.Sorted(maps.Keys(strays)))
 }
 
 // isObjectName also takes the name of what an upload left, as it was killed.
@@ -172,36 +222,36 @@ func (t *Tier) lingering(banks []Bank) bool {
 }
 
 // deleteStrangers empties the folders of nodes that have been removed.
-func (t *Tier) deleteStrangers(nodes []string) error {
-	folders, err := t.list(t.Folder())
+func (s *sweep) deleteStrangers(nodes []string) error {
+	folders, err := s.list(s.Folder())
 	if err != nil {
 		return err
 	}
-	last, now := t.strangers, t.now()
-	t.strangers = map[string]time.Time{}
+	last, now := s.strangers, s.now()
+	s.strangers = map[string]time.Time{}
 	for _, folder := range folders {
 		node, isFolder := strings.CutSuffix(folder.Name, "/")
-		if !isFolder || node == t.Node || slices.Contains(nodes, node) {
+		if !isFolder || node == s.Node || slices.Contains(nodes, node) {
 			continue
 		}
 		since, known := last[node]
 		if !known {
 			since = now
 		}
-		if t.strangers[node] = since; now.Sub(since) >= strangerTime {
-			err = errors.Join(err, t.empty(t.Folder()+folder.Name))
+		if s.strangers[node] = since; now.Sub(since) >= strangerTime {
+			err = errors.Join(err, s.empty(s.Folder()+folder.Name))
 		}
 	}
 	return err
 }
 
-func (t *Tier) empty(folder string) error {
-	listed, err := t.list(folder)
+func (s *sweep) empty(folder string) error {
+	listed, err := s.list(folder)
 	var names []string
 	for _, o := range listed {
 		if isObjectName(o.Name) {
 			names = append(names, o.Name)
 		}
 	}
-	return errors.Join(err, t.deleteAll(folder, names))
+	return errors.Join(err, s.deleteStrays(folder, names))
 }

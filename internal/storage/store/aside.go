@@ -82,11 +82,15 @@ func (k *Quarantine) copyTo(other *Store) (damage, err error) {
 	return damage, err
 }
 
-// fill goes as far as the first damage that is reported.
+// fill goes as far as the first damage that is reported. It waits for a bucket that is down.
 func (k *Quarantine) fill(sh *Bank, chunk func(cursor []byte, maxBytes int) (effects, next []byte, err error)) (damage, err error) {
 	for cursor, more := []byte(nil), true; more && err == nil; more = len(cursor) > 0 {
-		var effects []byte
-		if effects, cursor, err = chunk(cursor, givenUpChunkBytes); errors.Is(err, ErrDamaged) {
+		var effects, next []byte
+		err = k.volume.store.tier.Insist(func() (err error) {
+			effects, next, err = chunk(cursor, givenUpChunkBytes)
+			return err
+		})
+		if cursor = next; errors.Is(err, ErrDamaged) {
 			cursor, damage, err = nil, err, nil
 		} else if err == nil {
 			err = sh.Apply(effects)

@@ -54,6 +54,8 @@ func (sh *Bank) Partial() bool {
 	return remotes > 0
 }
 
+func (b keptBank) FirstSlot() topology.Slot { return b.bounds.First }
+
 func (b keptBank) Sealed() (_ []*history.File, release func()) {
 	b.writing.Lock()
 	defer b.writing.Unlock()

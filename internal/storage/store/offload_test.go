@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"math"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -22,7 +23,11 @@ import (
 // offloadingTo has the keys that end in an even byte at home.
 func offloadingTo(b *buckettest.Memory) Offloading {
 	return Offloading{
-		offload.Config{Bucket: b, Folder: func() string { return "west/" }, Node: "a"},
+		offload.Config{
+			Bucket: b, Folder: func() string { return "west/" }, Node: "a", Owner: func() offload.Owner { return offload.Owner{} },
+			BranchAt: func(slot topology.Slot) offload.Branch { return offload.Branch{Named: true, Slot: slot} },
+			Serves:   func(b offload.Branch) (bool, error) { return b.Since == 0, nil },
+		},
 		func(_ *Tx, _ topology.Slot, key []byte) bool { return len(key) > 0 && key[len(key)-1]%2 == 0 },
 	}
 }
@@ -312,4 +317,96 @@ func TestASalvageWaitsForABucketThatIsDown(t *testing.T) {
 	x.bucket.Down.Store(false)
 	reclaim()
 	x.expectAll()
+}
+
+// givenUp returns what the copy of a shard that has been set aside has, without the bucket.
+func (x *tiered) givenUp() content {
+	sh := openTestShard(folderOf(x.disk, x.store.GivenUp()[0]+"/"+volumeName(testSlots.First)).disk())
+	defer func() { check(sh.store.Close()) }()
+	return must(dump(sh))
+}
+
+// amidOutage sets the shard aside while its bucket is down, and calls then once that has been refused.
+func (x *tiered) amidOutage(then func()) error {
+	x.bucket.Down.Store(true)
+	written, quarantine := make(chan error, 1), x.Quarantine([]byte("meta"))
+	go func() { written <- quarantine.Write() }()
+	for x.store.tier.Counts().Failures == 0 {
+		time.Sleep(time.Millisecond)
+	}
+	then()
+	return <-written
+}
+
+// The copy left out all that was in the bucket, for good.
+func TestDataIsNotGivenUpWhileItsBucketIsDown(t *testing.T) {
+	t.Parallel()
+	x := newTiered(t, vfs.NewCrashableMem(), offload.Nothing)
+	if err := x.amidOutage(x.store.Hurry); err == nil || len(x.store.GivenUp()) > 0 {
+		t.Fatalf("a store that stopped meanwhile has set aside %v, with %v", x.store.GivenUp(), err)
+	}
+	x.restart()
+	check(x.amidOutage(func() { x.bucket.Down.Store(false) }))
+	if got := x.givenUp(); !maps.Equal(got, x.want) {
+		t.Errorf("%d of %d keys were set aside", len(got), len(x.want))
+	}
+}
+
+// Any damage cost the copy every value that was in the bucket.
+func TestAMissingObjectCostsGivenUpDataOnlyItsOwnValues(t *testing.T) {
+	x := newTiered(t, vfs.NewMem(), offload.Nothing)
+	x.bucket.Edit(func(all map[string][]byte) { delete(all, slices.Sorted(maps.Keys(all))[0]) })
+	check(x.Quarantine([]byte("meta")).Write())
+	sweepBucket(x.store)
+	missing, _ := errors.AsType[*history.Flaw](x.Damage())
+	got, lost := x.givenUp(), int(x.files.Load().Find(missing.At.File()).Entries)
+	maps.DeleteFunc(got, func(key, value string) bool { return x.want[key] != value })
+	if len(got) != len(x.want)-lost {
+		t.Errorf("%d of %d keys were set aside, and the object had %d", len(got), len(x.want), lost)
+	}
+}
+
+// afterAnOrder makes the store a folder of some owner, in a cluster that has gone on without its last ones.
+func (x *tiered) afterAnOrder(owner byte) {
+	tier := x.store.tier
+	tier.Owner = func() offload.Owner { return offload.Owner{owner} }
+	tier.BranchAt = func(slot topology.Slot) offload.Branch { return offload.Branch{Named: true, Slot: slot, Since: 7} }
+	tier.Serves = func(b offload.Branch) (bool, error) { return b.Since == 7, nil }
+}
+
+func TestASweepSparesTheObjectsOfAFolderThatWasGivenUp(t *testing.T) {
+	x := newTiered(t, vfs.NewCrashableMem(), offload.Nothing)
+	all, volume := x.objects(), x.disk
+	x.open(vfs.NewMem())
+	x.store.tier.Serves = func(offload.Branch) (bool, error) { return true, errors.New("no answer") }
+	if err := x.store.tier.Sweep(nil, []string{"a"}); err == nil || x.objects() != all || !x.store.tier.PurgeDue() {
+		t.Fatalf("while the shard is silent, a sweep leaves %d of %d objects, with %v", x.objects(), all, err)
+	}
+	x.afterAnOrder(0)
+	for _, node := range []string{"a", "b", "b"} { // the first has then been removed
+		x.store.tier.Node, x.now = node, x.now.Add(2*time.Hour)
+		if sweepBucket(x.store, node); x.objects() != all {
+			t.Fatalf("%s has left %d of %d objects", node, x.objects(), all)
+		}
+	}
+	if spared := x.store.tier.Spared(); len(spared) != all || x.store.tier.PurgeDue() {
+		t.Errorf("of %d objects, it lists %v", all, spared)
+	}
+	x.disk = volume
+	x.restart()
+	x.expectAll()
+}
+
+func TestOnlyTheFolderThatUploadedAnObjectDeletesItAfterAnOrder(t *testing.T) {
+	for owner := range byte(2) {
+		x := newTiered(t, vfs.NewCrashableMem(), offload.Nothing)
+		x.restart()
+		sweepBucket(x.store, "a")
+		want := x.objects() * int(owner)
+		x.afterAnOrder(owner)
+		check(errors.Join(takeRole(x.Bank, offload.HomeUsers), takeRole(x.Bank, offload.Everything)))
+		if sweepBucket(x.store, "a"); x.objects() != want {
+			t.Errorf("owner %d has left %d objects, want %d", owner, x.objects(), want)
+		}
+	}
 }

@@ -1,0 +1,118 @@
+package node
+
+import (
+	"bytes"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/homestead-db/homestead/internal/base/partition"
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/core/call"
+	"github.com/homestead-db/homestead/internal/core/cell"
+	"github.com/homestead-db/homestead/internal/core/lane"
+	"github.com/homestead-db/homestead/internal/redis/command"
+	"github.com/homestead-db/homestead/internal/storage/offload"
+)
+
+// This file tells the bucket's sweep which objects other folders may need: see offload.Origin.
+
+// Files in the node's folder.
+const (
+	ownerFile = "bucket-owner"
+	// sparedFile lists the objects that only an operator deletes.
+	sparedFile = "given-up-objects"
+)
+
+// bucketOwner returns the folder's. It draws a new one if the node has started on what may be a copy.
+func (n *node) bucketOwner() (owner offload.Owner) {
+	saved, save := n.keptFile(ownerFile)
+	copied := true
+	n.onHost(func() {
+		copied = slices.ContainsFunc(n.host.Cells(), func(c *cell.Cell) bool { return c.Group().MayBeCopy() })
+	})
+	if copy(owner[:], saved); copied {
+		_, _ = rand.Read(owner[:]) // never fails
+		save(owner[:])
+	}
+	return owner
+}
+
+// branchAt returns the one that the node's replica of a slot is on.
+func (n *node) branchAt(slot topology.Slot) offload.Branch {
+	b := offload.Branch{Named: true, Slot: slot}
+	n.onHost(func() {
+		for _, c := range n.host.Cells() {
+			if c.Shard() == n.config.Cluster.ShardOf(slot) {
+				b.Since = uint32(c.Lanes().RolledBack() / 1000)
+			}
+		}
+	})
+	return b
+}
+
+// servesBranch reports whether the cluster does. The node may have no replica of the shard, so it asks as sessions would.
+func (n *node) servesBranch(b offload.Branch) (bool, error) {
+	cluster, since := n.config.Cluster, lane.Date(b.Since)*1000
+	for shard, key := range probeKeys(cluster, n.self.Region) {
+		if b.Named && cluster.SlotsOf(topology.Shard(shard)).First != b.Slot {
+			continue
+		}
+		if later, err := n.rolledBackAfter(key, since+999); later || err != nil {
+			return false, err
+		}
+		if since != 0 {
+			return n.rolledBackAfter(key, since-1)
+		}
+	}
+	return since == 0, nil
+}
+
+// rolledBackAfter reports whether a key's shard refuses the sessions that began at some date.
+func (n *node) rolledBackAfter(key []byte, date lane.Date) (bool, error) {
+	ended := make(chan *call.Call, 1)
+	backend{n}.Submit(&call.Call{
+		Request: call.Request{
+			Kind: call.Read, Slot: partition.Slot(key), Partition: key, NoMove: true, Session: lane.Cursor{Begun: date},
+			Program: command.Program{Commands: [][][]byte{{[]byte("EXISTS"), key}}},
+		},
+		Uncounted: true, Done: func(c *call.Call) { ended <- c },
+	})
+	n.host.Flush()
+	select {
+	case c := <-ended:
+		if refused := bytes.Equal(c.Reply, call.AheadOfData(nil).Reply); refused || c.Outcome == call.Answered && bytes.HasPrefix(c.Reply, []byte(":")) {
+			return refused, nil
+		}
+		return false, fmt.Errorf("a shard does not say whether data was given up: %q", c.Reply)
+	case <-time.After(probeTime):
+		return false, errors.New("a shard does not say whether data was given up")
+	}
+}
+
+// listSpared keeps the file that status names.
+func (n *node) listSpared(objects []string) {
+	saved, save := n.keptFile(sparedFile)
+	if list := strings.Join(objects, "\n") + "\n"; len(objects) > 0 && list != string(saved) {
+		save([]byte(list))
+	} else if len(objects) == 0 {
+		if err := os.Remove(filepath.Join(n.config.Dir, sparedFile)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			n.logger.Warn("cannot delete the list of given-up objects", "error", err)
+		}
+	}
+}
+
+// givenUp returns the folders of data that the node has set aside, and that file if it has one.
+func (n *node) givenUp() []string {
+	paths := n.store.GivenUp()
+	if len(n.store.Tier().Spared()) > 0 {
+		paths = append(paths, filepath.Join(n.config.Dir, sparedFile))
+	}
+	return paths
+}
