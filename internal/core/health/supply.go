@@ -31,6 +31,8 @@ type Supply struct {
 type supplies struct {
 	withheld, felt, taken, bound series
 	load                         balance.Processors
+	// lastWithheld keeps the peak up for one more window, as another node's may end that much later.
+	lastWithheld float64
 }
 
 type series [5]float64
@@ -51,11 +53,13 @@ func (s *supplies) note(supply Supply, used float64, processors int) {
 	if supply.Strained || supply.Busiest >= saturation && supply.Taken < roomTaken {
 		bound = 1
 	}
+	withheld := s.withheld.add(supply.Withheld)
 	s.load = balance.Processors{
 		Usage:        balance.Percent(100 * used / float64(processors)),
 		Withheld:     balance.Percent(100 * s.felt.add(supply.Withheld*min(1, wanted/lightDemand))),
-		PeakWithheld: balance.Percent(100 * max(s.withheld.add(supply.Withheld), supply.Withheld)),
+		PeakWithheld: balance.Percent(100 * max(withheld, s.lastWithheld, supply.Withheld)),
 		Taken:        balance.Percent(100 * s.taken.add(supply.Taken)),
 		Saturated:    s.bound.add(bound) > 0,
 	}
+	s.lastWithheld = withheld
 }
