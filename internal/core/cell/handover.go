@@ -11,9 +11,6 @@ import (
 	"github.com/homestead-db/homestead/internal/core/group"
 	"github.com/homestead-db/homestead/internal/core/lane"
 	"github.com/homestead-db/homestead/internal/core/relay"
-	"github.com/homestead-db/homestead/internal/core/sequencer"
-	"github.com/homestead-db/homestead/internal/redis/event"
-	"github.com/homestead-db/homestead/internal/storage/store"
 )
 
 // A new leader would serve no read of a lane until it had heard from its owner, and the other regions
@@ -117,37 +114,9 @@ func (l *leader) inherit() {
 	if h.received != nil && l.group.Succeeds(h.received.Succession) {
 		l.logger.Debug("going on from the last leader's proofs of freshness")
 		l.replicator.Inherit(&h.received.Proofs)
-		l.succeeds = true
 		l.applyFinal()
 	}
 	for _, m := range h.letters {
 		l.onPassedLetter(m.Passed)
 	}
-}
-
-// openEarly lets writes be ordered behind the lane's opening as soon as that is committed, a round trip before it
-// is final. It returns the opening's position, or zero if they must wait.
-func (l *leader) openEarly(id lane.ID) lane.Position {
-	log, opening := &l.lanes.Logs[id], l.replicator.Opening(id)
-	if opening == 0 || log.Last().Position < opening {
-		return 0
-	}
-	l.succeeds = false
-	entries, ok := l.replicator.Inherited(id)
-	written := make(map[topology.Slot]bool)
-	for _, entry := range entries {
-		var p sequencer.Payload
-		l.must(wire.Decode(entry.Payload, &p))
-		for slot := range store.SlotsWritten(p.Effects) {
-			written[slot] = true
-		}
-		for e := range event.All(p.Events) { // the feeds concern every write
-			ok = ok && e.Kind != event.Installed
-		}
-	}
-	if !ok || !l.forwarder.OpenEarly(id, log.PointAt(opening), written) {
-		return 0
-	}
-	l.logger.Debug("ordering writes before the opening is final")
-	return opening
 }

@@ -150,7 +150,7 @@ func (l *leader) noteMeasurements() {
 	if n := l.env.Gauges().Measurements(); n != l.measurements {
 		l.measurements = n
 		l.forwarder.Measured()
-		for s := range l.running {
+		for s := range l.owned {
 			s.Measured()
 		}
 	}

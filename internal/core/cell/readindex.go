@@ -96,7 +96,7 @@ func (l *leader) notePresent(member topology.NodeID) {
 	}
 	if votes > len(voters)/2 {
 		r.answered = r.asked
-		for s := range l.running {
+		for s := range l.owned {
 			s.Proved()
 		}
 	}

@@ -95,7 +95,7 @@ func (f *Forwarder) sendHome(r *Request, detour bool, now time.Duration) (held b
 		return false
 	}
 	ch, state := f.channels[header.Lane], f.laneAt(header.Lane, now)
-	local, open := state.Owner == f.region, state.Open || state.Succeeded && !logged || state.Early && ch.early.admits(ch.lane, r)
+	local, open := state.Owner == f.region, state.Open || state.Succeeded && !logged
 	switch patientUntil := min(r.Arrived, max(state.FreshUntil, f.servingFrom)) + readTimeout; {
 	case detour && now < patientUntil:
 		f.holdForLane(r, ch.lane, patientUntil)
@@ -103,7 +103,7 @@ func (f *Forwarder) sendHome(r *Request, detour bool, now time.Duration) (held b
 	case detour && ch.unlogged >= maxDetours:
 		f.holdForLane(r, ch.lane, now+state.Trip)
 		return true
-	case !open || local && !logged && !state.Leased || r.prev != nil && r.prev.channel != ch:
+	case !open || local && !state.Leased || r.prev != nil && r.prev.channel != ch:
 		f.holdForLane(r, ch.lane, r.Deadline)
 		return true
 	}

@@ -6,7 +6,6 @@ import (
 
 	"github.com/homestead-db/homestead/internal/base/timing"
 	"github.com/homestead-db/homestead/internal/core/call"
-	"github.com/homestead-db/homestead/internal/core/lane"
 )
 
 func TestOwnWriteEndsOnceItsEntryIsApplied(t *testing.T) {
@@ -45,7 +44,7 @@ func TestNewTenureIsSentWhatTheLastDidNotRun(t *testing.T) {
 	r := newRig(t, there)
 	r.submit(call.Write, 1, "a")
 	old := r.expectSent("a")[0]
-	r.Opened(there, lane.Point{Position: 9})
+	r.Opened(there, 9)
 	if m := r.expectSent("a")[0]; m.Tenure != 9 || m.Sequence != 1 {
 		t.Errorf("it was sent as %+v", m)
 	}
@@ -64,7 +63,7 @@ func TestFormerLeaderKeepsOnlyWhatTheLaneWillSettle(t *testing.T) {
 	r.expectEnded("read returned", "held returned")
 	r.pass(time.Second)
 	r.Applied(there, 1, []call.Receipt{{ID: sent[0].ID}})
-	r.Opened(there, lane.Point{Position: 2})
+	r.Opened(there, 2)
 	r.expectEnded("written", "lost returned")
 	r.expectSent()
 }
@@ -199,4 +198,16 @@ func TestColdReadKeepsItsPlaceAndMayBeOutlived(t *testing.T) {
 	r.expectEnded("write unknown", "slow refused")
 	r.finishBg(Answered, call.Result{})
 	r.expectEnded()
+}
+
+func TestAHomeWithoutItsLeaseTakesNoWrite(t *testing.T) {
+	r := newRig(t, here)
+	r.lanes[here].Leased = false
+	r.submit(call.Write, 1, "a")
+	r.expectSent()
+	r.pass(call.Timeout)
+	r.expectEnded("a refused")
+	r.submit(call.Write, 2, "b")
+	r.lanes[here].Leased = true
+	r.expectSent("b")
 }

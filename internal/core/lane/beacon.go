@@ -123,7 +123,8 @@ func (e *Replicator) considerLease(t *track, p *peer, s *Progress, now time.Dura
 	g := &t.grant
 	switch epoch := s.Last.Epoch; {
 	case s.Owning && p.confirms && epoch >= max(t.log.Promised, g.epoch) && e.active() && e.env.Leads():
-		assumed := g.assumed && now < g.until && epoch > t.log.Promised
+		// This beacon may be a former owner's, and late. The last leader may have granted its successor a lease.
+		assumed := now < e.started+leaseTime
 		*g = grant{epoch: epoch, until: now + leaseTime, assumed: assumed}
 		p.granted[t.id] = epoch
 	case !g.assumed && g.epoch.Owner() == p.region && s.Promised > g.epoch:

@@ -65,28 +65,6 @@ func (e *Replicator) Inherit(m *Proofs) {
 	e.steadySince, e.predecessor.waitsUntil = m.SteadySince, e.started+silenceTime
 }
 
-// Opening is Tenure, whether or not the entry has been applied.
-func (e *Replicator) Opening(id ID) Position {
-	if own := e.lanes[id].tenure; own != nil {
-		return own.opening
-	}
-	return 0
-}
-
-// Inherited returns the unapplied entries before a committed opening, if they are in memory and
-// continue the last applied tenure, in this epoch.
-func (e *Replicator) Inherited(id ID) (entries []*Entry, ok bool) {
-	t := e.lanes[id]
-	for position := t.log.Applied + 1; position < t.tenure.opening; position++ {
-		entry := t.log.cached(position)
-		if entry == nil || entry.Opens {
-			return nil, false
-		}
-		entries = append(entries, entry)
-	}
-	return entries, t.log.PointAt(t.log.Tenure).Epoch == t.tenure.epoch
-}
-
 // predecessor is a leader that has just handed over. It answers its last callers once the cell's log says that their writes are final.
 type predecessor struct {
 	waitsUntil time.Duration

@@ -128,3 +128,24 @@ func TestANewLaneIsLeftToItsRegionForAWhile(t *testing.T) {
 		}
 	}
 }
+
+// The cell's last leader may have granted a lease to the next owner, without having committed that one's seal.
+func TestAFormerOwnersLateBeaconsFreeNoNewLeaderFromALease(t *testing.T) {
+	s := newShard(t)
+	s.run(200 * time.Millisecond)
+	c, late := s.cells[3], said[*Beacon](s.cells[0])[0]
+	s.lose = func(letter) bool { return true }
+	s.run(20 * time.Millisecond)
+	c.elect()
+	sealed := s.clone(late).(*Beacon)
+	sealed.Lanes[0].Owning, sealed.Lanes[0].Promised = false, c.log().Promised.Next(1)
+	c.replicator.Receive(0, late)
+	c.replicator.Receive(0, sealed)
+	c.replicator.Receive(2, &Prepare{Epoch: sealed.Lanes[0].Promised.Next(2)})
+	if s.run(leaseTime - 20*time.Millisecond); len(said[*Promise](c)) > 0 {
+		t.Fatal("the cell consented while the second owner may have had its lease")
+	}
+	if s.run(100 * time.Millisecond); len(said[*Promise](c)) == 0 {
+		t.Fatal("the cell never consented")
+	}
+}

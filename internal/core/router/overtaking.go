@@ -11,16 +11,16 @@ import (
 )
 
 // A former leader takes a round trip between regions to say how its writes ended, and a route waits for that
-// before it turns. Meanwhile a call goes ahead to the new leader, unless an earlier one of its stream on its
-// partition is waiting. Later ones wait for it, so it can always be put back in line.
+// before it turns. Meanwhile a read goes ahead to the new leader, unless an earlier call of its stream on its
+// partition is waiting. Later ones wait for that read, so it can always be put back in line.
 
 // overtaking is a route's state for that.
 type overtaking struct {
 	// passed are the calls that wait for the route to turn. They are ahead of the waiting ones.
 	passed []*forward.Request
-	// blocked has their streams, and those with a call at the former leader. It is nil until a call may overtake.
+	// blocked has their streams, and those with a call at the former leader. It is nil until a read may overtake.
 	blocked map[orderKey]bool
-	calls   ring.Queue[overtaker]
+	reads   ring.Queue[overtaker]
 }
 
 type overtaker struct {
@@ -32,7 +32,7 @@ type overtaker struct {
 // overtakers is a route as their owner.
 type overtakers route
 
-// overtake sends the calls that need not wait, and reports whether it ran out of time.
+// overtake sends the reads that need not wait, and reports whether it ran out of time.
 func (rt *route) overtake(to target, now time.Duration) (more bool) {
 	o := &rt.overtaking
 	if to.region != rt.self.Region || rt.bypassing() || to.node == rt.target.node {
@@ -53,7 +53,7 @@ func (rt *route) overtake(to target, now time.Duration) (more bool) {
 		case o.blocked[keyOf(r)] || !mayOvertake(r, now):
 			o.blocked[keyOf(r)], o.passed = true, append(o.passed, r)
 		default:
-			r.Owner, r.Number = (*overtakers)(rt), o.calls.Push(overtaker{r, to.node, now})
+			r.Owner, r.Number = (*overtakers)(rt), o.reads.Push(overtaker{r, to.node, now})
 			rt.fences.await(r, 1)
 			rt.transmit(r, to, now)
 		}
@@ -61,13 +61,11 @@ func (rt *route) overtake(to target, now time.Duration) (more bool) {
 	}
 }
 
-// A large reply could not be fetched, and a write cannot be asked again.
 func mayOvertake(r *forward.Request, now time.Duration) bool {
-	write := r.Kind == call.Write && r.Strays == 0 && !r.Program.ReturnsData()
-	return (r.Kind == call.Read || r.Kind == call.BoundedRead || write) && r.Program.Mode != command.Ready && now+quietTime < r.Deadline
+	return (r.Kind == call.Read || r.Kind == call.BoundedRead) && r.Program.Mode != command.Ready && now+quietTime < r.Deadline
 }
 
-// beginOvertaking also takes back each call that the former leader has returned, if it was sent there alone.
+// beginOvertaking also takes back each read that the former leader has returned, if it was sent there alone.
 func (rt *route) beginOvertaking(now time.Duration) {
 	blocked, calls := make(map[orderKey]bool), make(map[orderKey]int)
 	for _, s := range rt.sent.All() {
@@ -92,10 +90,10 @@ func (rt *route) endOvertaking() {
 }
 
 func (rt *route) forgetOvertaker(r *forward.Request) {
-	calls := &rt.overtaking.calls
-	calls.At(r.Number).request = nil
-	for calls.Len() > 0 && calls.Front().request == nil {
-		calls.Pop()
+	reads := &rt.overtaking.reads
+	reads.At(r.Number).request = nil
+	for reads.Len() > 0 && reads.Front().request == nil {
+		reads.Pop()
 	}
 	rt.fences.await(r, -1)
 }
@@ -104,11 +102,10 @@ func (rt *route) forgetOvertaker(r *forward.Request) {
 func (o *overtakers) Finished(r *forward.Request) {
 	rt := (*route)(o)
 	rt.forgetOvertaker(r)
-	weighStrays(r, rt.self.Region)
 	rt.finish(r)
 }
 
-// Returned implements forward.Owner. The call goes on as if it had never left.
+// Returned implements forward.Owner. The read goes on as if it had never left.
 func (o *overtakers) Returned(r *forward.Request) {
 	rt := (*route)(o)
 	rt.forgetOvertaker(r)
@@ -122,8 +119,6 @@ func (o *overtakers) Returned(r *forward.Request) {
 func (o *overtaker) onOutcome(from topology.NodeID, m *Outcome) {
 	switch r := o.request; {
 	case r == nil || from != o.node:
-	case m.Rest > 0 && r.Kind.Changes():
-		r.End(r.Kind.Failure(true, "the shard's leader changed before it had sent a large reply"))
 	case m.Returned || m.Rest > 0:
 		r.Owner.Returned(r)
 	default:
@@ -132,25 +127,11 @@ func (o *overtaker) onOutcome(from topology.NodeID, m *Outcome) {
 	}
 }
 
-// recallOvertakers takes back the calls that have not been answered soon. A write that cannot be sent again is left
-// until its deadline.
+// recallOvertakers takes back the reads that have not been answered soon.
 func (rt *route) recallOvertakers(now time.Duration) {
-	calls := &rt.overtaking.calls
-	for number := calls.First(); number != calls.End(); number++ {
-		o := calls.At(number)
-		if o == nil || o.request == nil {
-			continue
-		}
-		r, at, waited := o.request, target{region: rt.self.Region, node: o.node}, now-o.sentAt
-		switch {
-		case waited <= quietTime:
-			return
-		case !r.Kind.Changes(), len(r.Program.Once) > 0 && waited > drainTime:
-			r = rt.disown(r, at)
-			r.Owner.Returned(r)
-		case now >= giveUpAt(r):
-			rt.forgetOvertaker(r)
-			rt.fail(rt.disown(r, at), "the shard's new leader did not answer in time")
-		}
+	for reads := &rt.overtaking.reads; reads.Len() > 0 && now-reads.Front().sentAt > quietTime; {
+		o := reads.Front()
+		r := rt.disown(o.request, target{region: rt.self.Region, node: o.node})
+		r.Owner.Returned(r)
 	}
 }

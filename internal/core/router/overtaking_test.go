@@ -24,10 +24,6 @@ func TestAReadThatOvertakesKeepsItsPlaceInItsStream(t *testing.T) {
 			r.submit(call.Read, "behind write", otherStream)
 			fate(r, r.expectSent(second, "read")[0])
 			r.pass(tick)
-			if name == "answered" {
-				write := r.expectSent(second, "write")[0]
-				r.shard.Receive(second, &Outcome{Number: write.Number, Returned: true})
-			}
 			r.expectSent(second)
 			if r.answer(slow, call.Result{}); name == "answered" {
 				r.expect(read, call.Answered)
@@ -37,22 +33,4 @@ func TestAReadThatOvertakesKeepsItsPlaceInItsStream(t *testing.T) {
 			}
 		})
 	}
-}
-
-func TestAWriteThatOvertakesIsSentAgainOnlyUnderOnce(t *testing.T) {
-	r := newRig(t)
-	r.lead(first, 1)
-	r.submit(call.Write, "slow")
-	slow := r.expectSent(first, "slow")[0]
-	r.lead(second, 2)
-	plain := r.submit(call.Write, "plain", otherStream)
-	r.submit(call.Write, "once", otherStream, otherStream, once)
-	r.expectSent(second, "plain", "once")
-	r.answer(slow, call.Result{})
-	r.pass(drainTime + 2*tick)
-	r.submit(call.Write, "behind plain", otherStream)
-	r.answer(r.expectSent(second, "once")[0], call.Result{})
-	r.pass(call.Timeout - drainTime)
-	r.expect(plain, call.Unknown)
-	r.expectSent(second, "behind plain")
 }

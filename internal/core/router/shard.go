@@ -69,7 +69,7 @@ func (s *Shard) route(orders bool) *route {
 	if *place == nil {
 		*place = &route{
 			Shard: s, forCell: orders, sent: ring.From[slot](s.env.Random() >> 1),
-			overtaking: overtaking{calls: ring.From[overtaker](s.env.Random() >> 1)},
+			overtaking: overtaking{reads: ring.From[overtaker](s.env.Random() >> 1)},
 			contacts:   make([]contact, len(s.cluster.Regions)),
 		}
 	}

@@ -147,8 +147,7 @@ type response struct {
 	call.ForwardResponse
 }
 
-// New starts a sequencer, once its tenure's opening entry has been committed. Until that is applied, it may
-// be given only writes to slots that the entries before it leave alone.
+// New starts a sequencer, once its tenure's opening entry has been applied.
 func New(cfg Config) *Sequencer {
 	return &Sequencer{
 		Config: cfg, pending: cfg.Store.NewPending(), ages: ages{since: cfg.Env.Now()}, room: newRoom(),
@@ -188,11 +187,7 @@ func (s *Sequencer) Receive(from topology.Region, m *call.ForwardRequest) (early
 func (s *Sequencer) Applied(position lane.Position) {
 	s.pending.Release(uint64(position))
 	now := s.Env.Now()
-	if position <= s.Tenure {
-		s.ages.since = now
-	} else {
-		s.room.applied(now)
-	}
+	s.room.applied(now)
 	s.ages.applied(position, now)
 	for r := s.responses.Front(); r != nil && r.Position <= position; r = s.responses.Front() {
 		s.Regions.Respond(r.to, &r.ForwardResponse)

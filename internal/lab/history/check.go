@@ -87,6 +87,7 @@ var checkers = []struct {
 	{SessionOrder, checkRoutes},
 	{Freshness, checkFreshness},
 	{Fencing, checkIsolatedRegions},
+	{Fencing, checkMuteRegions},
 	{Fencing, checkRehoming},
 	{ExactlyOnce, checkExactlyOnce},
 	{CleanRefusal, checkRefusals},

@@ -36,7 +36,7 @@ func guard(expect int, op Op) Op { op.Guarded, op.Expect = true, expect; return 
 func token(step int, op Op) Op   { op.Session, op.Step = 7, step; return op }
 func piped(step int, op Op) Op   { op.Ordered = true; return token(step, op) }
 
-var westCut = []Fault{{Name: "cut west", Isolated: "west", Start: time.Second, End: 9 * time.Second}}
+var westCut = []Fault{{Name: "cut west", Isolated: "west", Mute: true, Start: time.Second, End: 9 * time.Second}}
 
 var scenarios = []struct {
 	name    string
@@ -94,6 +94,10 @@ var scenarios = []struct {
 		ops: []Op{at("west", 0, 60, wrote(1, 1)), at("west", 2060, 2500, saw(Bounded, 0)), audit(1)}},
 	{name: "a cut-off region confirms", broken: Fencing, shown: 1, faults: westCut,
 		ops: []Op{at("west", 1001, 1060, wrote(1, 1)), audit(1)}},
+	{name: "a region takes a write long after it was cut off", broken: Fencing, shown: 2, faults: westCut,
+		ops: []Op{at("west", 4000, 5700, tried(1, Unknown)), audit(1)}},
+	{name: "a region takes writes as a cut begins and ends", faults: westCut,
+		ops: []Op{at("west", 1900, 3600, tried(1, Unknown)), at("west", 8000, 8100, tried(2, Unknown)), audit(1, 2)}},
 	{name: "a cut-off region repeats an older outcome", faults: westCut,
 		ops: []Op{at("west", 0, 60, tried(1, Unknown)), at("west", 1001, 1060, wrote(1, 1)), audit(1)}},
 	{name: "a write is accepted without a re-homing", broken: Fencing, shown: 2, faults: westCut,

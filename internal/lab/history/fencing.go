@@ -27,6 +27,23 @@ func checkIsolatedRegions(p *partition) *finding {
 	return nil
 }
 
+// lapseTime outlasts a home's lease, and a call.
+const lapseTime = 2 * time.Second
+
+// checkMuteRegions finds a write that a region took after it had been cut off for longer than its lease. No other
+// region can have been sent it, so it shows by taking effect once the cut heals.
+func checkMuteRegions(p *partition) *finding {
+	for _, f := range p.faults {
+		couldLeave := func(op *Op) bool { return op.Region != f.Isolated || !f.contains(op, lapseTime+p.Uncertainty) }
+		for _, op := range p.during(f) {
+			if f.Mute && op.Kind == Write && !slices.ContainsFunc(p.byID[op.ID].attempts, couldLeave) && slices.Contains(p.audit.Journal, op.ID) {
+				return found("a region took a write long after it was cut off", op, p.audit)
+			}
+		}
+	}
+	return nil
+}
+
 // triedElsewhere reports whether an attempt through another region may be the
 // one that op's reply describes.
 func (p *partition) triedElsewhere(op *Op) bool {

@@ -102,6 +102,8 @@ type Fault struct {
 	// Isolated names a region that could not send to any other, or could not hear
 	// any other, from Start all the way to End.
 	Isolated string `json:"isolated,omitempty"`
+	// Mute says that the isolated region could not send.
+	Mute bool `json:"mute,omitempty"`
 	// Down lists nodes that may have been unable to answer, and were so only
 	// between Start and End.
 	Down []string `json:"down,omitempty"`

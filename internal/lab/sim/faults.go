@@ -168,7 +168,7 @@ func (w *world) cut(side []*process, d direction, other []*process) (heal func()
 // isolate cuts a region off from all others.
 func (w *world) isolate(region topology.Region, d direction) (heal func()) {
 	name := w.cluster.Regions[region]
-	f := history.Fault{Name: "cut " + name + " " + d.String() + " all others", Isolated: name}
+	f := history.Fault{Name: "cut " + name + " " + d.String() + " all others", Isolated: name, Mute: d&outward != 0}
 	return w.sever(f, w.in(region), d, w.outside(region))
 }
 

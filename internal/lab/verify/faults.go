@@ -37,6 +37,7 @@ const probeTime = 200 * time.Millisecond
 type fault struct {
 	victims  string
 	isolated string   // the region that it cuts off, if any
+	mute     bool     // that region cannot send
 	down     []string // the nodes that it stops
 	inject   func() error
 	undo     func() error
@@ -239,7 +240,7 @@ func (a aim) isolate(verb string) fault {
 		return map[string]uint64{"cut": out + in, "cut-from": out, "cut-to": in}[verb]
 	}
 	return fault{
-		victims: a.region, isolated: a.region, inject: a.do(verb, a.region), undo: a.do("heal", a.region),
+		victims: a.region, isolated: a.region, mute: verb != "cut-to", inject: a.do(verb, a.region), undo: a.do("heal", a.region),
 		seen: func() bool {
 			before := carried()
 			sleep(a.ctx, probeTime)

@@ -95,7 +95,7 @@ func (in *injector) episode(ctx context.Context, kinds []faultKind, holds []time
 	}
 	for _, f := range active {
 		if f.isolated != "" {
-			in.recordFault(history.Fault{Name: f.name, Start: f.inForce, End: in.now(), Isolated: f.isolated})
+			in.recordFault(history.Fault{Name: f.name, Start: f.inForce, End: in.now(), Isolated: f.isolated, Mute: f.mute})
 		}
 		err = errors.Join(err, f.undo())
 	}

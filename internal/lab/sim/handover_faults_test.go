@@ -9,9 +9,8 @@ import (
 	"github.com/homestead-db/homestead/internal/lab/history"
 )
 
-// The usual workload's few users nearly always have a write under way, and so wait for a new leader's opening.
-// Here there are enough for some to go ahead of it, and each handover meets a fault within a round trip.
-func TestEarlyWritesUnderFaults(t *testing.T) {
+// Each handover meets a fault within a round trip. There are enough users for some to have no write under way.
+func TestHandoversUnderFaults(t *testing.T) {
 	t.Parallel()
 	first, last := flaggedSeeds(t, 6)
 	for seed := first; seed <= last; seed++ {
@@ -26,7 +25,7 @@ func TestEarlyWritesUnderFaults(t *testing.T) {
 				for range 8 {
 					w.handOverAmidCalls(home, users)
 				}
-				w.expectSeen("ordering writes before the opening is final")
+				w.expectSeen("going on from the last leader's proofs of freshness")
 			})
 		})
 	}
@@ -70,4 +69,34 @@ func (w *world) spoilHandover(home topology.Region) (end func()) {
 		w.handOverIn(home)
 	}
 	return func() {}
+}
+
+// With a second region down, nobody can fence the home, so whatever it logs takes effect once the cut heals.
+func TestACutOffHomeTakesNoWriteWhoeverLeadsIt(t *testing.T) {
+	t.Parallel()
+	for name, change := range map[string]func(*world){
+		"handover": func(w *world) { w.handOverIn(usWest) },
+		"crash":    func(w *world) { w.after(second, w.kill(w.leader(usWest))) },
+		"pause":    func(w *world) { w.after(second, w.pause(w.leader(usWest))) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			playOn(t, referenceLayout(), 3, func(w *world) {
+				w.run(4 * second)
+				heal := all(w.kill(w.nodesIn(euNorth)...), w.isolate(usWest, pick(w.random, outward, bothWays)))
+				w.run(w.between(2*second, 10*second))
+				change(w)
+				var writes []*request
+				for i := range 40 {
+					w.run(50 * millisecond)
+					writes = append(writes, w.write(w.gateway(usWest), w.homed(usWest, fmt.Sprint("user", i))))
+				}
+				w.run(5 * second)
+				heal()
+				for _, r := range writes {
+					w.expect(r.Outcome == history.Refused || name != "handover", "a write ended as %s: %s", r.Outcome, r.Detail)
+				}
+			})
+		})
+	}
 }
