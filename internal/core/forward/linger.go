@@ -4,11 +4,12 @@ import (
 	"time"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/core/wait"
 	"github.com/homestead-db/homestead/internal/storage/store"
 )
 
-// A read that asks whether blocked clients can be served lingers while the answer is no. It is read
+// A bounded read that asks whether blocked clients can be served lingers while the answer is no. It is read
 // again whenever its slot is written, and is answered before its deadline in any case. Its sender then
 // asks again, so nothing rests on its being woken.
 
@@ -23,7 +24,7 @@ type lingering struct {
 // finishRead ends a request that the local copy has answered, unless that is to linger.
 func (f *Forwarder) finishRead(r *Request, now time.Duration) (held bool) {
 	until, l := r.Deadline-lingerMargin, &f.lingering
-	if !r.Program.Unmet(r.Reply) || now >= until {
+	if !r.Program.Unmet(r.Reply) || r.Kind != call.BoundedRead || now >= until {
 		f.finish(r)
 		return false
 	}

@@ -2,7 +2,7 @@
 //
 // A blocked client is known only to the process that has its connection. No home holds anything for
 // it, so moves, elections and takeovers are nothing to it, and only the client's own next attempt
-// takes an element. Clients that wait for the same thing share a line, and a line has one read in
+// takes an element. A client stands in a line for each key that it waits for, and a line has one read in
 // progress. The region's leader holds that until the partition has something, or for about a second.
 package blocking
 
@@ -31,8 +31,11 @@ type Backend interface {
 	Flush()
 }
 
-// A Room has the lines. It is safe for concurrent use, and its zero value is empty.
+// A Room has the lines. It is safe for concurrent use.
 type Room struct {
+	// Patience is how long all of a line's reads may be refused before its clients are.
+	Patience time.Duration
+
 	mu      sync.Mutex
 	lines   map[string]*line
 	waiters int
@@ -47,13 +50,14 @@ type line struct {
 	futile bool // some of those are back
 }
 
-// A Waiter is one client's place in a line.
+// A Waiter is one client's places in its lines.
 type Waiter struct {
-	room   *Room
-	line   *line
-	place  *list.Element
-	wake   func()
-	called bool
+	room    *Room
+	places  map[*line]*list.Element
+	takes   int
+	wake    func()
+	callers []*line // whose turn it is having
+	refusal []byte
 }
 
 // Len returns the number of blocked clients.
@@ -63,34 +67,58 @@ func (r *Room) Len() int {
 	return r.waiters
 }
 
-// Join adds a client that waits for a command.Wait's Condition in a partition. Its wake is called
-// from another goroutine whenever it has been Called, and must not block. It must Leave in the end.
-func (r *Room) Join(backend Backend, name []byte, condition [][]byte, wake func()) *Waiter {
-	key := string(resp.AppendCommand(nil, condition...))
+// Join adds a client that waits in a partition. Its wake is called from another goroutine whenever it
+// has been Called or has a Refusal, and must not block. It must Leave in the end.
+func (r *Room) Join(backend Backend, name []byte, wait *command.Wait, wake func()) *Waiter {
+	w := &Waiter{room: r, places: make(map[*line]*list.Element), takes: wait.Takes, wake: wake}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	l := r.lines[key]
-	if l == nil {
-		if l = (&line{name: key}); r.lines == nil {
-			r.lines = map[string]*line{}
+	for _, condition := range wait.Parts {
+		key := string(resp.AppendCommand(nil, condition...))
+		l := r.lines[key]
+		if l == nil {
+			if l = (&line{name: key}); r.lines == nil {
+				r.lines = map[string]*line{}
+			}
+			r.lines[key] = l
+			request := call.Request{Stream: call.Stream(rand.Uint64()), Slot: partition.Slot(name), Partition: name}
+			Ask(&request, condition)
+			go r.serve(l, backend, request.Clone())
 		}
-		r.lines[key] = l
-		// A bounded read does not draw the partition's home here.
-		request := call.Request{Kind: call.BoundedRead, Stream: call.Stream(rand.Uint64()), Slot: partition.Slot(name), Partition: name}
-		request.Program = command.Program{Mode: command.Ready, Commands: [][][]byte{condition}}
-		go r.serve(l, backend, request.Clone())
+		if w.places[l] == nil {
+			w.places[l] = l.waiters.PushBack(w)
+		}
 	}
-	w := &Waiter{room: r, line: l, wake: wake}
-	w.place = l.waiters.PushBack(w)
 	r.waiters++
 	return w
 }
 
+// Ask makes a request count the elements that meet a condition. It does not linger, as a BoundedRead would, or draw
+// the partition's home here.
+func Ask(request *call.Request, condition [][]byte) {
+	request.Kind, request.NoMove = call.Read, true
+	request.Program = command.Program{Mode: command.Ready, Commands: [][][]byte{condition}}
+}
+
 // serve runs for as long as a line has clients.
 func (r *Room) serve(l *line, backend Backend, request *call.Request) {
+	var refusedSince time.Time
 	for {
+		// A read that has lingered has too little time left for an answer from another region.
+		if request.Kind = call.Read; refusedSince.IsZero() {
+			request.Kind = call.BoundedRead
+		}
 		began := time.Now()
-		ready := countReady(backend, request)
+		ready, refusal := countReady(backend, request)
+		switch {
+		case refusal == nil:
+			refusedSince = time.Time{}
+		case refusedSince.IsZero():
+			refusedSince = time.Now()
+		case time.Since(refusedSince) >= r.Patience:
+			refusedSince = time.Now()
+			r.refuse(l, refusal)
+		}
 		if !r.callFirst(l, ready) {
 			return
 		}
@@ -103,21 +131,31 @@ func (r *Room) serve(l *line, backend Backend, request *call.Request) {
 	}
 }
 
-func countReady(backend Backend, request *call.Request) int {
+func countReady(backend Backend, request *call.Request) (ready int, refusal []byte) {
 	done := make(chan struct{})
 	c := &call.Call{Request: *request, Uncounted: true, Done: func(*call.Call) { close(done) }}
 	backend.Submit(c)
 	backend.Flush()
 	if <-done; c.Outcome != call.Answered {
-		return 0
+		return 0, c.Reply
 	}
 	if count, _, _ := resp.ParseReply(c.Reply); count.Kind == resp.Integer {
-		return int(count.Int)
+		return int(count.Int), nil
 	}
-	return 1 // who will get the error too
+	return 1, nil // who will get the error too
 }
 
-// callFirst calls up to n clients. If the line has none, it ends the line and reports false.
+func (r *Room) refuse(l *line, cause []byte) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for place := l.waiters.Front(); place != nil; place = place.Next() {
+		w := place.Value.(*Waiter)
+		w.refusal = cause
+		w.wake()
+	}
+}
+
+// callFirst calls as many clients as n elements serve. If the line has none, it ends the line and reports false.
 func (r *Room) callFirst(l *line, n int) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -126,9 +164,9 @@ func (r *Room) callFirst(l *line, n int) bool {
 		return false
 	}
 	l.futile = false
-	for place := l.waiters.Front(); place != nil && n > 0; place, n = place.Next(), n-1 {
+	for place := l.waiters.Front(); place != nil && n > 0; place = place.Next() {
 		w := place.Value.(*Waiter)
-		w.called = true
+		w.callers, n = append(w.callers, l), n-w.takes
 		l.trying.Add(1)
 		w.wake()
 	}
@@ -139,29 +177,38 @@ func (r *Room) callFirst(l *line, n int) bool {
 func (w *Waiter) Called() bool {
 	w.room.mu.Lock()
 	defer w.room.mu.Unlock()
-	return w.called
+	return len(w.callers) > 0
 }
 
-// Stay keeps the place of a client whose attempt was in vain.
+// Refusal returns the cause, if it has long been unknown whether anything has come for the client.
+func (w *Waiter) Refusal() []byte {
+	w.room.mu.Lock()
+	defer w.room.mu.Unlock()
+	return w.refusal
+}
+
+// Stay keeps the places of a client whose attempt was in vain.
 func (w *Waiter) Stay() {
 	w.room.mu.Lock()
 	defer w.room.mu.Unlock()
-	w.line.futile = true
-	w.endTurn()
+	w.endTurn(true)
 }
 
-// Leave gives the place up.
+// Leave gives the places up.
 func (w *Waiter) Leave() {
 	w.room.mu.Lock()
 	defer w.room.mu.Unlock()
-	w.line.waiters.Remove(w.place)
+	for l, place := range w.places {
+		l.waiters.Remove(place)
+	}
 	w.room.waiters--
-	w.endTurn()
+	w.endTurn(false)
 }
 
-func (w *Waiter) endTurn() {
-	if w.called {
-		w.called = false
-		w.line.trying.Done()
+func (w *Waiter) endTurn(futile bool) {
+	for _, l := range w.callers {
+		l.futile = l.futile || futile
+		l.trying.Done()
 	}
+	w.callers = w.callers[:0]
 }

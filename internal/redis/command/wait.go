@@ -3,7 +3,6 @@ package command
 import (
 	"math"
 	"slices"
-	"strconv"
 	"time"
 
 	"github.com/homestead-db/homestead/internal/redis/resp"
@@ -13,36 +12,62 @@ import (
 type Wait struct {
 	// Timeout is zero for none.
 	Timeout time.Duration
-	// Condition is the command of a program in mode Ready. It is the same for
-	// commands that compete for the same elements.
+	// Condition is the command of a program in mode Ready.
 	Condition [][]byte
+	// Parts are the Condition for each key by itself. One is the same for all commands that compete for that key's elements.
+	Parts [][][]byte
+	// Takes is the most elements that the command takes from a key.
+	Takes int
 }
+
+// maxParts bounds the reads that one command keeps in progress. The last part has all the remaining keys.
+const maxParts = 128
 
 // WaitOf describes a command that Blocks. It reports false for one that is malformed, or has no BLOCK.
 func WaitOf(spec *Spec, args [][]byte) (w Wait, blocks bool) {
-	var err error
 	if spec.Group == "stream" {
-		q, err := parseStreamRead(args)
-		if q.grouped {
-			w.Condition = [][]byte{[]byte(spec.Name), []byte("group"), q.group, nil, []byte("count"), strconv.AppendInt(nil, int64(q.count), 10)}
-		} else {
-			w.Condition = [][]byte{[]byte(spec.Name)}
-		}
-		return Wait{q.timeout, slices.Concat(w.Condition, [][]byte{[]byte("streams")}, q.keys, q.ids)}, err == nil && q.blocks
+		return streamWait(spec, args)
 	}
 	keys, k, timeout := spec.Keys(args, nil), listKind, args[len(args)-1]
-	switch {
+	switch w.Takes = 1; {
 	case spec.KeyCount > 0:
 		timeout = args[1]
+		if count, ok := parseInt(args[len(args)-1]); ok { // which without COUNT is a word such as LEFT
+			w.Takes = int(max(count, 1))
+		}
 	case spec.LastKey > 0: // the second is a destination
 		keys = keys[:1]
 	}
 	if spec.Group == "sorted-set" {
 		k = zsetKind
 	}
+	w.divide(len(keys), maxParts, func(from, to int) [][]byte { return append([][]byte{[]byte(kindNames[k])}, keys[from:to]...) })
+	var err error
 	w.Timeout, err = parseTimeout(timeout)
-	w.Condition = append([][]byte{[]byte(kindNames[k])}, keys...)
 	return w, err == nil
+}
+
+func streamWait(spec *Spec, args [][]byte) (w Wait, blocks bool) {
+	q, err := parseStreamRead(args)
+	w.Timeout, w.Takes = q.timeout, 1
+	head, parts := [][]byte{[]byte(spec.Name)}, 1 // readers without a group do not compete
+	if q.grouped {
+		head, parts = append(head, []byte("group"), q.group, nil, []byte("count"), []byte("1")), maxParts
+		w.Takes = orUnlimited(q.count)
+	}
+	w.divide(len(q.keys), parts, func(from, to int) [][]byte {
+		return slices.Concat(head, [][]byte{[]byte("streams")}, q.keys[from:to], q.ids[from:to])
+	})
+	return w, err == nil && q.blocks
+}
+
+// divide sets the Condition and up to so many Parts, given the condition for any range of the keys.
+func (w *Wait) divide(keys, parts int, condition func(from, to int) [][]byte) {
+	last := max(0, min(keys, parts)-1)
+	for i := range last {
+		w.Parts = append(w.Parts, condition(i, i+1))
+	}
+	w.Condition, w.Parts = condition(0, keys), append(w.Parts, condition(last, keys))
 }
 
 // NothingYet reports whether a reply is what such a command gives in place of waiting.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/redis/admission"
+	"github.com/homestead-db/homestead/internal/redis/blocking"
 	"github.com/homestead-db/homestead/internal/redis/command"
 	"github.com/homestead-db/homestead/internal/redis/resp"
 )
@@ -32,7 +33,7 @@ func (c *conn) executeBlocking(name []byte, spec *command.Spec, args [][]byte) {
 		return
 	}
 	wait, _ = command.WaitOf(spec, args)
-	waiter := c.server.blocked.Join(c.server.options.Backend, name, wait.Condition, c.task.Wake)
+	waiter := c.server.blocked.Join(c.server.options.Backend, name, &wait, c.task.Wake)
 	defer waiter.Leave()
 	defer func() { c.backlog.excuse(c.now) }() // only now does its client expect a wait
 	defer context.AfterFunc(waiting, c.task.Wake)()
@@ -40,27 +41,49 @@ func (c *conn) executeBlocking(name []byte, spec *command.Spec, args [][]byte) {
 	inVain := func(result *call.Result) bool {
 		return foundNothing(result) || result.Outcome == call.Refused || result.Outcome == call.Unknown && spec.Flags&command.Write == 0
 	}
-	for ; ; waiter.Stay() {
+	for refusal := (shape{readOnly: spec.Flags&command.Write == 0}); ; waiter.Stay() {
 		var denied error
 		c.await(func() bool {
 			_, denied = c.authorize(args, c.right) // its user may have changed
-			return c.clientLeft() || denied != nil || waiting.Err() != nil || waiter.Called()
+			return c.clientLeft() || denied != nil || waiting.Err() != nil || c.settles() || waiter.Called() || waiter.Refusal() != nil
 		})
 		switch cause := c.expired(); {
 		case c.clientLeft():
 			c.stopReading() // the requests behind this one might pop something too
-		case c.server.stopping.Err() != nil:
-			c.refuse(shape{}, admission.CauseStopping)
+		case c.server.stopping.Err() != nil || c.settles():
+			c.refuse(refusal, admission.CauseStopping)
 		case denied != nil:
 			c.work.out = resp.AppendError(c.work.out, denied.Error())
-		case waiting.Err() != nil:
-			c.work.out = resp.AppendNullArray(c.work.out, c.resp3)
 		case cause != nil:
-			c.refuse(shape{}, cause)
+			c.refuse(refusal, cause)
+		case waiting.Err() != nil:
+			c.timeOut(name, spec, args, wait.Condition)
+		case waiter.Refusal() != nil:
+			c.refuse(refusal, waiter.Refusal())
 		case c.attempt(name, spec, args, inVain):
 			continue
 		}
 		return
+	}
+}
+
+// timeOut ends a wait. Saying that nothing came is a read like any other, and is refused where that would be.
+func (c *conn) timeOut(name []byte, spec *command.Spec, args, condition [][]byte) {
+	k, ended, came := c.prepare(call.Read, name), false, false
+	blocking.Ask(&k.Request, condition)
+	program := k.Program
+	c.dispatch(shape{render: func(out []byte, result *call.Result) []byte {
+		switch ended = true; {
+		case result.Outcome != call.Answered:
+			return appendResult(out, result)
+		case program.Unmet(result.Reply):
+			return resp.AppendNullArray(out, c.resp3)
+		}
+		came = true
+		return out
+	}})
+	if c.await(func() bool { return ended }); came && c.attempt(name, spec, args, foundNothing) {
+		c.work.out = resp.AppendNullArray(c.work.out, c.resp3)
 	}
 }
 

@@ -115,3 +115,49 @@ func TestABlockedClientOutlastsRefusals(t *testing.T) {
 	}
 	p.expect(`["a" "v"]`)
 }
+
+// refuseCalls has the backend refuse all, as in a region that is cut off.
+func (r *rig) refuseCalls() {
+	r.backend.locked(func() { r.backend.far, r.backend.refusal = true, "cut off" })
+}
+
+func TestAWaitThatCannotReadDoesNotSayThatNothingCame(t *testing.T) {
+	r := startRig(t, nil)
+	waiters := []*peer{r.block("BLPOP a 3"), r.block("XREAD BLOCK 3000 STREAMS x $")}
+	r.refuseCalls()
+	for _, p := range waiters {
+		p.expect("-TRYAGAIN: cut off")
+	}
+}
+
+func TestAWaitWithoutATimeoutIsRefusedInTheEnd(t *testing.T) {
+	r := startRig(t, func(_ *Options, l *limits) { l.blindTime = 0 })
+	p := r.block("BLPOP a 0")
+	r.refuseCalls()
+	p.expect("-TRYAGAIN: cut off")
+}
+
+func TestClientsThatShareAKeyAreServedInTurn(t *testing.T) {
+	for _, c := range []struct{ first, second, write string }{
+		{"BLPOP {q}a {q}b 0", "BLPOP {q}b 0", "RPUSH {q}b v"},
+		{"BLMPOP 0 1 {q}b LEFT COUNT 2", "BLPOP {q}b {q}a 0", "RPUSH {q}b v"},
+		{"BZPOPMIN {q}y {q}z 0", "BZPOPMAX {q}z {q}y 0", "ZADD {q}z 1 m"},
+		{"XREADGROUP GROUP g c COUNT 5 BLOCK 0 STREAMS {q}x >", "XREADGROUP GROUP g d BLOCK 0 STREAMS {q}x >", "XADD {q}x * f v"},
+	} {
+		t.Run(c.first, func(t *testing.T) {
+			t.Parallel()
+			r := startRig(t, nil)
+			other := r.dial()
+			other.play("XGROUP CREATE {q}x g $ MKSTREAM -> OK")
+			commands, waiters := []string{c.first, c.second, c.second, c.first, c.first, c.second}, []*peer{}
+			for _, command := range commands {
+				waiters = append(waiters, r.block(command))
+			}
+			for i, p := range waiters {
+				other.play(c.write + " -> …")
+				p.expect("[…")
+				r.awaitBlocked(len(waiters) - i - 1)
+			}
+		})
+	}
+}

@@ -44,6 +44,7 @@ type fakeBackend struct {
 	removed  map[uint64]uint64 // the position of each key's last removal
 	far      bool              // TryRead declines
 	holding  bool              // Submit only collects
+	refusal  string            // unless empty, the cause for which Submit refuses
 	held     []*call.Call
 	surveyAt int64        // the date that SCAN goes by
 	last     call.Request // without its memory
@@ -106,6 +107,10 @@ func (b *fakeBackend) Submit(c *call.Call) {
 		if q, counts := c.Program.CountRequest(); counts && q.InPassing && !b.holdsCounts { // INFO's, which no test awaits
 			c.Reply = append(c.Reply, "*2\r\n:0\r\n:0\r\n"...)
 			go c.Done(c)
+			return
+		}
+		if b.refusal != "" {
+			go endAs(c, call.Refused, b.refusal)
 			return
 		}
 		if b.holding {

@@ -34,6 +34,8 @@ type limits struct {
 	expensiveTime time.Duration
 	// probeTime is how long a pipeline waits to learn the size of its replies.
 	probeTime time.Duration
+	// blindTime is how long a blocked client goes on waiting while its keys cannot be read. It outlasts a takeover.
+	blindTime time.Duration
 }
 
 var defaultLimits = limits{
@@ -48,6 +50,7 @@ var defaultLimits = limits{
 	roomTimeout:   time.Second,
 	expensiveTime: call.CellTimeout,
 	probeTime:     500 * time.Millisecond,
+	blindTime:     5 * time.Second,
 }
 
 // anonymousLimits leave room to authenticate, and for little else.
