@@ -111,20 +111,24 @@ func (n *node) serveOperators(ctx context.Context) error {
 	return <-served
 }
 
-// unopened presents a node that has no host yet to a server that takes no calls.
+// unopened presents a node that has no host yet to its server, and refuses every call.
 type unopened struct{ *node }
 
 func (unopened) LookUp(*call.Lookups)                      {}
 func (unopened) TryRead(*call.Call) bool                   { return false }
 func (unopened) Unhindered(call.Stream, *call.Lookup) bool { return false }
 func (unopened) PassOn(b *proxy.Batch)                     { b.Done() }
-func (unopened) Submit(*call.Call)                         { panic("a closed server made a call") }
 func (unopened) AwaitDrains(_ []topology.Redirect, done func(topology.Drained)) {
 	done(topology.Drained{})
 }
 
 func (unopened) Flush()          {}
 func (unopened) Time() time.Time { return time.Now() }
+
+func (u unopened) Submit(c *call.Call) {
+	c.Result = c.Kind.Failure(false, u.opening.refusal().Error())
+	c.Done(c)
+}
 
 func (u unopened) Layout() *topology.Layout {
 	return &topology.Layout{Shards: make([]topology.ShardLayout, u.config.Cluster.Shards)}

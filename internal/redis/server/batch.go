@@ -93,12 +93,15 @@ func (c *conn) parseBatch(buf []byte) {
 		}
 		b.requests = append(b.requests, request{args: words[first:len(words):len(words)], size: size})
 		b.words, buf = words, buf[size:]
-		c.expect(&b.requests[len(b.requests)-1])
+		if settings := c.expect(&b.requests[len(b.requests)-1]); settings {
+			return
+		}
 	}
 }
 
-// expect finds a read's first key. A write's is looked up by its shard, as that runs it.
-func (c *conn) expect(r *request) {
+// expect finds a read's first key. A write's is looked up by its shard, as that runs it. It reports whether the
+// request may change the connection's settings, by which those behind it are looked up.
+func (c *conn) expect(r *request) (settings bool) {
 	args, spec := r.args, command.Lookup(r.args[0])
 	var o doOptions
 	inDo, alone := spec == doSpec, true
@@ -106,17 +109,21 @@ func (c *conn) expect(r *request) {
 		o, args, alone = firstOfDo(args)
 		spec = command.Lookup(args[0])
 	} else if spec != nil && spec.Flags&command.Connection != 0 {
-		c.work.batch.passed.layout = nil // as it may change the protocol, or begin a transaction
+		return true
 	}
 	if spec == nil || spec.Flags&command.Write != 0 || spec.FirstKey != 1 || len(args) < 2 || len(args[1]) > command.MaxKeyBytes {
-		return
+		return false
+	}
+	if keys := c.user.Keys; c.right < access.Read && !inDo || keys != nil && (!keys.Allow(args[1]) || !keys.Allow(r.args[1])) {
+		return false // a lookup counts as a visit
 	}
 	name := partition.Of(args[1])
 	r.key = call.Lookup{Key: args[1], Partition: name, Slot: partition.Slot(name), NoMove: c.noMove || o.kind == call.BoundedRead}
-	if alone && spec.Plain(len(args)) && !c.queue.holds(r.key.Slot) && (!inDo || c.openSession(r, o.token)) {
+	if alone && spec.Plain(len(args)) && c.tx == nil && !c.queue.holds(r.key.Slot) && (!inDo || c.openSession(r, o.token)) {
 		r.spec, r.command, r.key.Plain = spec, args, true
 		c.askLeader(r)
 	}
+	return false
 }
 
 // openSession reports whether an HS.DO has a good token, and names its command's partition.

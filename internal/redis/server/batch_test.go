@@ -50,3 +50,23 @@ func TestAPlainReadFollowsAllThatCameBeforeItInItsBatch(t *testing.T) {
 		})
 	}
 }
+
+func TestASettingHoldsForTheReadsBehindIt(t *testing.T) {
+	r := startRig(t, nil)
+	p := r.dial()
+	p.play("SET k v -> OK")
+	p.send("HS.CLIENT NOMOVE ON", "GET k")
+	if p.expect("OK", `"v"`); !r.backend.lastRequest().NoMove {
+		t.Error("the read may move its home")
+	}
+}
+
+func TestAReadThatIsNotAllowedIsNoVisit(t *testing.T) {
+	r := startRig(t, func(o *Options, _ *limits) { o.Users = testUsers(t) })
+	p := r.dial()
+	p.play("AUTH root root-secret -> OK\nSET k v -> OK")
+	p.send("RESET", "GET k")
+	if p.expect("RESET", "-NOAUTH…"); !r.backend.lastRequest().Kind.Changes() {
+		t.Error("the key was looked up")
+	}
+}

@@ -4,6 +4,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/homestead-db/homestead/internal/base/wire"
+
 	"github.com/homestead-db/homestead/internal/redis/command"
 )
 
@@ -39,4 +41,11 @@ func TestAPartitionIsNotNamedByAnOversizedKey(t *testing.T) {
 	startRig(t, nil).dial().play(`
 		HS.MOVE ` + key + ` east PIN -> -ERR key…
 		HS.DO ` + key + ` ONCE id RUN 2 DEL ` + key + ` -> -ERR key…`)
+}
+
+func TestARefusalIsNoMistakeInATransaction(t *testing.T) {
+	r := startRig(t, func(o *Options, _ *limits) {
+		o.Backend, o.Format = unfoundedBackend{o.Backend}, func() wire.Version { return wire.Oldest }
+	})
+	r.dial().play(multi("SET k v", "EVAL return 1 k") + " -> -TRYAGAIN: …founding…")
 }

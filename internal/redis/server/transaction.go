@@ -2,7 +2,7 @@ package server
 
 import (
 	"encoding/binary"
-	"errors"
+	"strings"
 
 	"github.com/homestead-db/homestead/internal/base/partition"
 	"github.com/homestead-db/homestead/internal/core/call"
@@ -122,7 +122,7 @@ func (c *conn) queued() error { return c.reply(resp.AppendSimple(c.work.out, "QU
 func (c *conn) leaveOut(why error) error {
 	tx := c.tx
 	tx.commands, tx.asides = nil, nil
-	if errors.Is(why, c.server.errOverBudget()) || errors.Is(why, errPassed) {
+	if strings.HasPrefix(why.Error(), tryAgain) {
 		tx.obstacle = why
 		return c.queued()
 	}
