@@ -37,6 +37,8 @@ A first idea for routers was to treat the old leader's writes as stragglers at o
 
 ## Writes, before the opening is final
 
+These were [taken out again](bug-cut-off-home-took-writes.md) after v0.7.0.
+
 A write that came in the first round trip after a handover still took two. Its router waited for the old leader's last answers, and the new leader for its opening entry to be final. Both waits had to go.
 
 | Option | Verdict |

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"os"
 	"os/exec"
@@ -60,8 +61,10 @@ func scripts(t *testing.T, name string) map[string][]string {
 	}
 }
 
-// startScript starts one process for the whole test, which answers a line with a line.
-func startScript(t *testing.T, words []string, addr string, cluster bool) (ask func(context.Context, string) (string, error)) {
+var errScriptEnded = errors.New("the script has ended")
+
+// launch starts one process for the whole test.
+func launch(t *testing.T, words []string, addr string, cluster bool) (*os.Process, io.Writer, io.Reader) {
 	host, port, _ := net.SplitHostPort(addr)
 	process := exec.CommandContext(t.Context(), words[0], words[1:]...)
 	process.Args, process.Stderr = append(process.Args, modeName(cluster), host, port), os.Stderr
@@ -71,11 +74,17 @@ func startScript(t *testing.T, words []string, addr string, cluster bool) (ask f
 	must(t, err)
 	must(t, process.Start())
 	t.Cleanup(func() { _ = process.Wait() })
+	return process.Process, input, output
+}
+
+// startScript launches one that answers a line with a line.
+func startScript(t *testing.T, words []string, addr string, cluster bool) (ask func(context.Context, string) (string, error)) {
+	process, input, output := launch(t, words, addr, cluster)
 	lines := bufio.NewScanner(output)
 	return func(ctx context.Context, line string) (string, error) {
-		defer context.AfterFunc(ctx, func() { _ = process.Process.Kill() })()
+		defer context.AfterFunc(ctx, func() { _ = process.Kill() })()
 		if _, err := fmt.Fprintln(input, line); err != nil || !lines.Scan() {
-			return "", errors.New("the script has ended")
+			return "", errScriptEnded
 		}
 		return lines.Text(), nil
 	}

@@ -26,6 +26,7 @@ func TestClusterClientsGoStraightToLeaders(t *testing.T) {
 	for name, connect := range senders(t) {
 		clients[name] = connect(t, nodes[0].Addr, true)
 	}
+	delete(clients, "redis-py") // which is given one node for all slots
 	awaitReady(t, nodes[3])
 	witness := connectGoRedis(t, nodes[0].Addr, false)
 	layout := func() string { return fmt.Sprint(witness.Do(t.Context(), "HS.LAYOUT").Val()) }

@@ -25,6 +25,7 @@ var padding = strings.Repeat("-", 4<<10)
 // One user floods a region's narrow links, so that many of that user's writes are refused
 // and few of another's. Each client appends rising numbers to a list of both users.
 func TestRefusalsRepeatAndReorderNothing(t *testing.T) {
+	report := reportLast(t)
 	cluster := devtest.Start(t, dev.Options{})
 	manifest := cluster.Manifest()
 	region := manifest.Regions[0]
@@ -37,7 +38,7 @@ func TestRefusalsRepeatAndReorderNothing(t *testing.T) {
 		for _, cluster := range []bool{false, true} {
 			trials = append(trials, &trial{
 				name: name + "-" + modeName(cluster), send: connect(t, addr, cluster), busy: busy, calm: calm,
-				outcomes: make(map[entry]string), seen: make(map[string]int),
+				outcomes: make(ledger), seen: make(map[string]int),
 			})
 		}
 	}
@@ -53,7 +54,7 @@ func TestRefusalsRepeatAndReorderNothing(t *testing.T) {
 	for _, trial := range trials {
 		running.Go(func() {
 			if err := trial.run(ctx); err != nil {
-				t.Errorf("%s: %v, having seen %v", trial.name, err, trial.seen)
+				report(fmt.Errorf("%s: %w, having seen %v", trial.name, err, trial.seen))
 			}
 		})
 	}
@@ -66,10 +67,27 @@ func TestRefusalsRepeatAndReorderNothing(t *testing.T) {
 	for _, trial := range trials {
 		t.Logf("%s saw %v", trial.name, trial.seen)
 		for _, tag := range []string{busy, calm} {
-			if err := trial.audit(t.Context(), witness, tag+trial.name); err != nil {
-				t.Errorf("%s: %v", trial.name, err)
+			if err := trial.outcomes.audit(t.Context(), witness, tag+trial.name); err != nil {
+				report(fmt.Errorf("%s: %w", trial.name, err))
 			}
 		}
+	}
+}
+
+// reportLast returns a function that fails the test, and prints why after the logs of any cluster that is started later.
+func reportLast(t *testing.T) func(error) {
+	var mu sync.Mutex
+	var causes []error
+	t.Cleanup(func() {
+		for _, cause := range causes {
+			t.Log(strings.ReplaceAll(cause.Error(), padding, "…"))
+		}
+	})
+	return func(cause error) {
+		mu.Lock()
+		defer mu.Unlock()
+		causes = append(causes, cause)
+		t.Fail()
 	}
 }
 
@@ -92,7 +110,7 @@ type trial struct {
 	busy, calm string // tags
 
 	last     int
-	outcomes map[entry]string
+	outcomes ledger
 	seen     map[string]int // events, by kind
 }
 
@@ -101,6 +119,9 @@ type entry struct {
 	list   string
 	number int
 }
+
+// A ledger has what a client was told of each entry that it sent.
+type ledger map[entry]string
 
 // More outcomes: the codes of errors, and that of a transaction that must not run
 // whatever the client was told.
@@ -145,6 +166,7 @@ func (tr *trial) run(ctx context.Context) error {
 func (tr *trial) next(tag string) (entry, []string) {
 	tr.last++
 	e := entry{tag + tr.name, tr.last}
+	tr.outcomes[e] = unknown // until it is answered
 	return e, []string{"RPUSH", e.list, strconv.Itoa(e.number)}
 }
 
@@ -171,13 +193,16 @@ func (tr *trial) pipeline(ctx context.Context) error {
 func (tr *trial) transactions(ctx context.Context) error {
 	for _, kind := range []string{spoiled, "sound"} {
 		e, command := tr.next(tr.busy)
+		if kind == spoiled {
+			tr.outcomes[e] = spoiled
+		}
 		outcomes, err := tr.exchange(ctx, batch{Watch: strings.Replace(e.list, padding, "guard:", 1), Spoil: kind == spoiled, Commands: [][]string{command}})
 		if err != nil {
 			return err
 		}
 		tr.seen[kind+" "+outcomes[0]]++
-		if tr.outcomes[e] = outcomes[0]; kind == spoiled {
-			tr.outcomes[e] = spoiled
+		if kind != spoiled {
+			tr.outcomes[e] = outcomes[0]
 		}
 	}
 	return nil
@@ -198,28 +223,29 @@ func (tr *trial) exchange(ctx context.Context, b batch) ([]string, error) {
 }
 
 // audit compares a list with what the client was told.
-func (tr *trial) audit(ctx context.Context, witness redis.UniversalClient, list string) error {
+func (l ledger) audit(ctx context.Context, witness redis.UniversalClient, list string) error {
 	var numbers []int
 	if err := witness.LRange(ctx, list, 0, -1).ScanSlice(&numbers); err != nil {
 		return err
 	}
-	faults, missing := make(map[string]int), maps.Clone(tr.outcomes)
+	faults, missing := make(map[string][]int), maps.Clone(l)
+	note := func(fault string, n int) { faults[fault] = append(faults[fault], n) }
 	for i, n := range numbers {
 		switch outcome, first := missing[entry{list, n}]; {
 		case !first:
-			faults["ran twice"]++
+			note("ran twice", n)
 		case outcome == spoiled:
-			faults["ran unguarded"]++
+			note("ran unguarded", n)
 		case outcome != succeeded && outcome != unknown:
-			faults["ran after "+outcome]++
+			note("ran after "+outcome, n)
 		case i > 0 && n < numbers[i-1]:
-			faults["ran out of order"]++
+			note("ran out of order", n)
 		}
 		delete(missing, entry{list, n})
 	}
 	for e, outcome := range missing {
 		if e.list == list && outcome == succeeded {
-			faults["lost"]++
+			note("lost", e.number)
 		}
 	}
 	if len(faults) > 0 {

@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -155,7 +156,7 @@ func TestClientsOutliveAllTheirNodes(t *testing.T) {
 	mixed, standalone, plain := map[string]sender{}, map[string]sender{}, map[string]sender{}
 	for name, connect := range senders(t) {
 		mixed[name], standalone[name+"-standalone"] = connect(t, old[0].Addr, true), connect(t, old[0].Addr, false)
-		if name != "go-redis" && name != "node-redis" {
+		if name != "go-redis" && name != "node-redis" && name != "redis-py" {
 			plain[name+"-plain"] = connect(t, old[0].Addr, true)
 		}
 	}
@@ -179,7 +180,8 @@ func TestClientsOutliveAllTheirNodes(t *testing.T) {
 		defer stop()
 		awaitRounds(t, when, time.Minute, appenders)
 	}
-	delete(mixed, "ioredis") // which asks only if a node goes while it is busy
+	delete(mixed, "ioredis")  // which asks only if a node goes while it is busy
+	delete(mixed, "redis-py") // which asks only if its one node goes, as in the next test
 	// The others ask for a map once a node is gone. The plain ones rest until all are, and
 	// so go on only if the drain has told them of the new nodes.
 	must(t, cluster.Fault("kill", old[0].Name))
@@ -187,6 +189,37 @@ func TestClientsOutliveAllTheirNodes(t *testing.T) {
 	must(t, cluster.Fault("kill", old[1].Name, old[2].Name))
 	maps.Copy(mixed, plain)
 	goOn("with all old nodes stopped")
+}
+
+// Its one node is the last to stop, and so the only one left that it knows.
+func TestRedisPyOutlivesAllItsNodes(t *testing.T) {
+	connect := senders(t)["redis-py"]
+	if connect == nil {
+		t.Skip("needs redis-py")
+	}
+	cluster := devtest.Start(t, dev.Options{})
+	o := operator{t, cluster, cluster.Manifest().Regions[2]}
+	send := connect(t, o.node(0).Addr, true)
+	appenders, stop := startAppenders(t, o.region, map[string]sender{"redis-py": send}, asOneCommand)
+	awaitProgress(t, "at the start", appenders)
+	must(t, cluster.Fault("spawn", o.region, o.region, o.region))
+	o.order("add", 3, 4, 5)
+	o.order("drain", 0, 1, 2)
+	var used []int
+	for i := range 3 {
+		clients, err := connectGoRedis(t, o.node(i).Addr, false).ClientList(t.Context()).Result()
+		if must(t, err); strings.Contains(clients, "laddr="+o.node(i).ClusterAddr) {
+			used = append(used, i)
+		} else {
+			o.stop(i)
+		}
+	}
+	for _, i := range used {
+		o.stop(i)
+	}
+	awaitRounds(t, "with all old nodes stopped", time.Minute, appenders)
+	stop()
+	appenders[0].expectEachWriteOnce(t, connectGoRedis(t, o.node(3).Addr, false))
 }
 
 func TestClientsThatSendOnlyTransactionsOutliveANode(t *testing.T) {

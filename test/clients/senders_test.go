@@ -4,7 +4,10 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/redis/go-redis/v9"
 	"github.com/redis/rueidis"
@@ -16,10 +19,14 @@ type batch struct {
 	Watch    string
 	// Spoil has the watched key incremented before MULTI, so that EXEC must run nothing.
 	Spoil bool
+	// ThinkMillis pass before MULTI.
+	ThinkMillis int
+	// ID matches a script's answer to its batch.
+	ID int64
 }
 
 // A sender sends a batch once. It returns an outcome for each command of a pipeline, or
-// one for a whole transaction.
+// one for a whole transaction. Any number of goroutines may share it, and so its client.
 type sender func(ctx context.Context, b batch) (outcomes []string, err error)
 
 // An outcome is one of these, or the text of an error.
@@ -43,19 +50,46 @@ func outcomeOf(err error) string {
 func senders(t *testing.T) map[string]func(t *testing.T, addr string, cluster bool) sender {
 	all := map[string]func(*testing.T, string, bool) sender{"go-redis": goRedisSender, "rueidis": rueidisSender}
 	for name, words := range scripts(t, "send") {
-		all[name] = func(t *testing.T, addr string, cluster bool) sender {
-			ask := startScript(t, words, addr, cluster)
-			return func(ctx context.Context, b batch) (outcomes []string, err error) {
-				line, _ := json.Marshal(b)
-				answer, err := ask(ctx, string(line))
-				if err == nil {
-					err = json.Unmarshal([]byte(answer), &outcomes)
+		all[name] = scriptSender(words)
+	}
+	return all
+}
+
+// scriptSender has a script send each batch from a task or thread of its own. Giving up on one kills the script.
+func scriptSender(words []string) func(*testing.T, string, bool) sender {
+	return func(t *testing.T, addr string, cluster bool) sender {
+		process, input, output := launch(t, words, addr, cluster)
+		var last atomic.Int64
+		var waiting sync.Map
+		ended := make(chan struct{})
+		go func() {
+			defer close(ended)
+			for answers := json.NewDecoder(output); ; {
+				var answer struct {
+					ID       int64
+					Outcomes []string
 				}
-				return outcomes, err
+				if answers.Decode(&answer) != nil {
+					return
+				}
+				waiter, _ := waiting.LoadAndDelete(answer.ID)
+				waiter.(chan []string) <- answer.Outcomes
+			}
+		}()
+		return func(ctx context.Context, b batch) ([]string, error) {
+			defer context.AfterFunc(ctx, func() { _ = process.Kill() })()
+			answered := make(chan []string, 1)
+			b.ID = last.Add(1)
+			waiting.Store(b.ID, answered)
+			_ = json.NewEncoder(input).Encode(b) // which fails only if the script has ended
+			select {
+			case outcomes := <-answered:
+				return outcomes, nil
+			case <-ended:
+				return nil, errScriptEnded
 			}
 		}
 	}
-	return all
 }
 
 func goRedisSender(t *testing.T, addr string, cluster bool) sender {
@@ -77,6 +111,7 @@ func goRedisSender(t *testing.T, addr string, cluster bool) sender {
 		outcome := unsent
 		_ = client.Watch(ctx, func(tx *redis.Tx) (err error) {
 			if !b.Spoil || tx.Incr(ctx, b.Watch).Err() == nil {
+				time.Sleep(time.Duration(b.ThinkMillis) * time.Millisecond)
 				_, err = tx.TxPipelined(ctx, queue)
 				outcome = outcomeOf(err)
 			}
@@ -105,6 +140,7 @@ func rueidisSender(t *testing.T, addr string, cluster bool) sender {
 			b.Spoil && c.Do(ctx, c.B().Incr().Key(b.Watch).Build()).Error() != nil {
 			return []string{unsent}, nil
 		}
+		time.Sleep(time.Duration(b.ThinkMillis) * time.Millisecond)
 		results := c.DoMulti(ctx, append(append(rueidis.Commands{c.B().Multi().Build()}, commands...), c.B().Exec().Build())...)
 		return []string{outcomeOf(results[len(results)-1].Error())}, nil
 	}

@@ -1,6 +1,9 @@
 package topology
 
-import "maps"
+import (
+	"maps"
+	"slices"
+)
 
 // A Layout says where a region's clients should send the requests for each shard. It is immutable, and no
 // promise depends on it: any node passes any call on.
@@ -10,6 +13,17 @@ type Layout struct {
 	// Direct says that all the region's nodes have a cluster port, so that slot maps can name the primaries.
 	Direct bool
 	Shards []ShardLayout
+	// Running has the cluster port of each node that is up, whether or not it leads. One that is taken for down stays
+	// for a while, as it may only have stalled.
+	Running []Endpoint
+	// Orphaned is that of a ShardLayout, for a client that had sent every slot to the node that failed.
+	Orphaned uint64
+}
+
+// Equal reports whether two differ in no more than their Serial.
+func (l *Layout) Equal(m *Layout) bool {
+	return l.Direct == m.Direct && l.Orphaned == m.Orphaned && slices.Equal(l.Running, m.Running) &&
+		slices.EqualFunc(l.Shards, m.Shards, ShardLayout.Equal)
 }
 
 // A ShardLayout is one shard's part of a Layout.

@@ -20,12 +20,14 @@ const orphanTime = 15 * time.Second
 
 // layouts works out the region's layout whenever the record, the table or the time has changed it.
 type layouts struct {
-	published     atomic.Pointer[topology.Layout]
-	settledAt     []time.Duration            // by shard
-	orphanedUntil []time.Duration            // likewise
-	outages       map[topology.NodeID]uint64 // of each node with watchers
-	clients       Clients                    // nil until the node has any
-	barriers      barriers
+	published      atomic.Pointer[topology.Layout]
+	settledAt      []time.Duration // by shard
+	orphanedUntil  []time.Duration // likewise
+	anyOrphanUntil time.Duration
+	listedUntil    map[topology.NodeID]time.Duration
+	outages        map[topology.NodeID]uint64 // of each node with watchers
+	clients        Clients                    // nil until the node has any
+	barriers       barriers
 
 	// The latest was made from these, and holds until reviewAt.
 	record   *Record
@@ -68,6 +70,14 @@ func (d *Directory) publishLayout(now time.Duration) {
 	}
 	failed := d.failedWatchers()
 	next, keepers := &topology.Layout{Serial: old.Serial + 1, Direct: d.direct()}, d.keepers()
+	next.Running = d.running(now)
+	orphaned := old.Orphaned
+	if slices.Contains(slices.Collect(maps.Values(failed)), true) {
+		orphaned, l.anyOrphanUntil = next.Serial, now+orphanTime
+	}
+	if now < l.anyOrphanUntil {
+		next.Orphaned, l.reviewAt = orphaned, min(l.reviewAt, l.anyOrphanUntil)
+	}
 	for i, was := range old.Shards {
 		shard := topology.Shard(i)
 		leader, primary := d.Leader(shard), d.primary(shard)
@@ -91,9 +101,25 @@ func (d *Directory) publishLayout(now time.Duration) {
 		}
 		next.Shards = append(next.Shards, s)
 	}
-	if old.Serial == 0 || next.Direct != old.Direct || !slices.EqualFunc(next.Shards, old.Shards, topology.ShardLayout.Equal) {
+	if old.Serial == 0 || !next.Equal(old) {
 		l.published.Store(next)
 	}
+}
+
+// running returns those of the next layout.
+func (d *Directory) running(now time.Duration) (ports []topology.Endpoint) {
+	l, listedUntil := &d.layouts, make(map[topology.NodeID]time.Duration)
+	for _, n := range l.record.Nodes {
+		until := time.Duration(math.MaxInt64)
+		if d.Down(n.ID) {
+			until = min(l.listedUntil[n.ID], now+orphanTime)
+		}
+		if port := d.clusterPort(n.ID); port.Addr != "" && now < until {
+			ports, listedUntil[n.ID], l.reviewAt = append(ports, port), until, min(l.reviewAt, until)
+		}
+	}
+	l.listedUntil = listedUntil
+	return ports
 }
 
 func (d *Directory) up(id topology.NodeID) bool { return d.local().node(id) != nil && !d.Down(id) }

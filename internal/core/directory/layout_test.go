@@ -222,3 +222,18 @@ func TestSlotMapsNameClusterPortsOnlyIfAllNodesHaveThem(t *testing.T) {
 		t.Error("a node without the port is overlooked")
 	}
 }
+
+func TestANodeThatIsDownStaysListedForAWhile(t *testing.T) {
+	c := newPortedCrowd(t)
+	expect := func(nodes int) {
+		t.Helper()
+		if running := c.members[0].Layout().Running; len(running) != nodes {
+			t.Fatalf("%v are listed", running)
+		}
+	}
+	c.members[3].dead = true
+	c.run(orphanTime / 2)
+	expect(4)
+	c.run(orphanTime)
+	expect(3)
+}

@@ -27,7 +27,7 @@ const (
 	ReadsBeforeWriting
 	// LosesRepliesAtReset discards the replies that it has yet to read, however long ago they came.
 	LosesRepliesAtReset
-	// ClosesTogether may close all its connections when one fails, and then go on with a transaction without its WATCH.
+	// ClosesTogether may close all its connections when one fails, and then repeat their writes and drop their WATCH.
 	ClosesTogether
 	// ResendsRefusedReads does so after any error that starts with TRYAGAIN, once the rest of its pipeline has run.
 	ResendsRefusedReads
@@ -49,8 +49,6 @@ const (
 	QueuesWithoutMaster
 	// DropsUnlistedNodes fails the requests that are under way on a node which its new slot map leaves out.
 	DropsUnlistedNodes
-	// ForgetsSeeds asks only the nodes in its slot map for the next one.
-	ForgetsSeeds
 	// NeedsReplicas may be phpredis, which gives no name, and crashes at a redirect if its slot map lists none.
 	NeedsReplicas
 
@@ -62,7 +60,7 @@ const (
 // valkey-glide have not been tested.
 var libraries = map[string]Traits{
 	"go-redis":   ReadsBeforeWriting | HeedsCachingRefusal | PinsTransactions,
-	"redis-py":   Waits | SendsInTurns | ReadsBeforeWriting | ClosesTogether | ForgetsSeeds,
+	"redis-py":   Waits | SendsInTurns | ReadsBeforeWriting | ClosesTogether,
 	"jedis":      Waits | SendsInTurns | PinsTransactions,
 	"ioredis":    Patient | ResendsOnlyUnanswered | LosesRepliesAtReset | PrefixesSomeKeys | RoutesKnownCommands | SendsUnawaited | ResendsInPlace,
 	"node-redis": Patient | ResendsOnlyUnanswered | LosesRepliesAtReset | PinsTransactions | SendsUnawaited | DropsUnlistedNodes,

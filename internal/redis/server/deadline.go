@@ -58,6 +58,8 @@ func (c *conn) hindrance() []byte {
 	switch {
 	case c.late():
 		return c.lateCause()
+	case c.abandoned():
+		return []byte(causeSkipped)
 	case c.parting.stage == library.Refusing:
 		return admission.CauseStopping
 	}

@@ -139,7 +139,7 @@ func (c *conn) runInput(buf []byte) {
 		if size = 0; c.skipper == nil && c.right != 0 {
 			size = c.runBatch(buf)
 		}
-		if size == 0 {
+		if size == 0 && !c.stopped.Load() {
 			buf, size = c.runAlone(buf)
 		}
 	}
@@ -184,7 +184,7 @@ func (c *conn) count(size int) {
 }
 
 func (c *conn) run(args [][]byte) {
-	if len(args) > 0 && (c.leaveLobby == nil || c.mayRunFromLobby(args)) {
+	if len(args) > 0 && (c.leaveLobby == nil || c.mayRunFromLobby(args)) && (!c.held() || c.awaitRelease(args[0])) {
 		if c.crowded && !c.hasRoom() && !c.inMulti() && describesServer(args[0]) {
 			c.refuse(shape{readOnly: true}, admission.CauseUnread)
 		} else {

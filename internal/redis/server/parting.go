@@ -21,8 +21,6 @@ const (
 	pollInterval = 25 * time.Millisecond
 	// withheldBytes leave one at a time, for clients that give each read only a second.
 	withheldBytes = 2
-	// settlingTime is how long transactions get to end before the port closes.
-	settlingTime = 2 * time.Second
 	// PartingTime is the longest that Shutdown needs.
 	PartingTime = library.PartingTime
 )
@@ -35,12 +33,13 @@ type parting struct {
 	delivered int64
 	movedAt   time.Duration
 	batchAt   time.Duration // see UnbatchedFor
+	held      bool          // see parting_together.go
 }
 
 // part returns once all the connections have ended, or the context has.
-func (s *Server) part(ctx context.Context, conns []*conn) {
+func (s *Server) part(ctx context.Context, conns []*conn, began time.Duration) {
 	conns = slices.Clone(conns)
-	for began, told := poll.Now(), false; ctx.Err() == nil; time.Sleep(pollInterval) {
+	for told := false; ctx.Err() == nil; time.Sleep(pollInterval) {
 		s.beat() // for the patrol, which may have ended
 		if conns = slices.DeleteFunc(conns, func(c *conn) bool { return c.pollParting(began, poll.Now()) }); len(conns) == 0 {
 			return
@@ -68,8 +67,16 @@ func (c *conn) advanceParting(began, now time.Duration) {
 	switch p.stage = s.Stage(); {
 	case p.stage == library.CutOff:
 		c.abort()
-	case p.stage == library.Closing && c.tx == nil:
+	case p.stage == library.Closing && c.tx == nil, c.held():
 		c.stopReading()
+	default:
+		c.dripWithheld(s)
+	}
+}
+
+// dripWithheld sends those of the withheld bytes that need not or cannot wait any longer.
+func (c *conn) dripWithheld(s library.Situation) {
+	switch {
 	case c.queue.calls > 0: // a later reply is to come
 		c.releaseWithheld(0)
 	case s.SilentFor >= library.HaltTime/2:
@@ -140,35 +147,4 @@ func (s *Server) awaitKeepers(ctx context.Context) {
 			return
 		}
 	}
-}
-
-// settleTransactions waits for those that any connection's end could unguard, and lets no more of them begin.
-func (s *Server) settleTransactions(ctx context.Context) {
-	s.awaitKeepers(ctx)
-	s.settling.Store(true)
-	open := func(c *conn) bool {
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		return c.tx != nil && c.tx.obstacle == nil && c.has(library.ClosesTogether)
-	}
-	for began := poll.Now(); slices.ContainsFunc(s.connections(), open) && ctx.Err() == nil && poll.Now()-began < settlingTime; {
-		time.Sleep(pollInterval)
-	}
-}
-
-// beginWatching opens a transaction, and reports whether it did. One that a stop could unguard waits instead for the
-// other ones to end, and its connection then does: such a client sends nothing else with a WATCH.
-func (c *conn) beginWatching() bool {
-	s := c.server
-	if !s.settling.Load() || !c.has(library.ClosesTogether) {
-		c.transaction()
-		return true
-	}
-	until := c.now + s.limits.roomTimeout
-	defer c.wakeAt(until).Stop()
-	defer context.AfterFunc(s.stopping, c.task.Wake)()
-	if c.awaitInTime(func() bool { return s.stopping.Err() != nil || c.now >= until }); s.stopping.Err() != nil {
-		c.stopReading()
-	}
-	return false
 }

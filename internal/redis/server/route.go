@@ -101,9 +101,6 @@ type routing struct {
 	tryAt time.Duration
 	// overlaps says that it has sent a request while an earlier one for that slot was under way.
 	overlaps bool
-	// host is where it comes from, if it is redis-py's. See route_asyncio.go.
-	host    string
-	asyncio bool
 }
 
 // took notes that a request has been taken from the input.
@@ -151,7 +148,7 @@ func (c *conn) route(spec *command.Spec, args [][]byte, sentAs []byte) error {
 	}
 	keys := c.keysOf(spec, args)
 	if len(keys) == 0 {
-		if c.noteAsyncio(spec, args); spec.Name == "exec" {
+		if spec.Name == "exec" {
 			c.routeExec()
 		}
 		return nil
@@ -194,9 +191,10 @@ func (c *conn) routeSlot(slot topology.Slot, name []byte, spec *command.Spec, ar
 	switch {
 	case watches && pins, !watches && tx != nil && tx.partition != nil && !beside:
 		return nil
-	case c.spared():
+	case c.has(library.ClosesTogether): // which every fifth MOVED makes it do
 		if watches {
-			c.keepSlot(slot)
+			c.server.turns.watched.Store(true)
+			c.keepSlot(slot) // in case its map is from a node of v0.7.0, and names the primaries
 		}
 		return nil
 	}
@@ -241,12 +239,17 @@ func (c *conn) routeWatch(slot topology.Slot) error {
 // routeExec takes a transaction without a WATCH for one request, which could change places with another as it is sent again.
 func (c *conn) routeExec() {
 	tx, r := c.tx, c.routing
-	if !c.inMulti() || len(tx.commands) == 0 || tx.obstacle != nil || tx.spoiled || r.keeps || c.has(library.PinsTransactions) {
+	if !c.inMulti() || len(tx.commands) == 0 || tx.partition == nil || tx.obstacle != nil || tx.spoiled || r.keeps || c.has(library.PinsTransactions) {
 		return
 	}
 	slot := partition.Slot(tx.partition)
-	if _, shard := c.shardLayout(slot); shard.Orphaned > r.orphaned && len(tx.watches)+tx.capturing == 0 {
-		r.orphaned, tx.obstacle = shard.Orphaned, errOrphaned
+	layout, shard := c.shardLayout(slot)
+	orphaned := shard.Orphaned
+	if c.has(library.ClosesTogether) { // whose one node had every slot
+		orphaned = max(orphaned, layout.Orphaned)
+	}
+	if orphaned > r.orphaned && len(tx.watches)+tx.capturing == 0 {
+		r.orphaned, tx.obstacle = orphaned, errOrphaned
 		return
 	}
 	if !c.has(library.SendsUnawaited) {
@@ -339,6 +342,12 @@ func (c *conn) redirectIfAlone(slot topology.Slot, name []byte, words [][]byte, 
 		r.moves[len(r.moves)-1].id = c.server.turns.redirects.Add(slot, words, c.now)
 	}
 	return err
+}
+
+// abandoned reports whether ioredis has ended its side of the connection, for a map that left this node out. That
+// happens if the node has long been taken for down. Whatever has no reply 2 s later is then sent again.
+func (c *conn) abandoned() bool {
+	return c.routing != nil && c.socket.HungUp() && c.has(library.ResendsInPlace) && !c.isPrimary(c.routing.slot)
 }
 
 // leavesByRedirect reports whether any one redirect would take all of the client's requests from this node, in their order.

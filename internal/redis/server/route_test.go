@@ -75,7 +75,7 @@ func eager(l *limits) { l.redirectInterval = 0 }
 func TestEveryClientIsShownTheClusterPorts(t *testing.T) {
 	r := startRoutedRig(t, nil)
 	for _, port := range []*rig{r.rig, r.anyKey} {
-		for _, library := range []string{"", "go-redis", "redis-py", "node-redis", "rueidis", "shop"} {
+		for _, library := range []string{"", "go-redis", "node-redis", "rueidis", "shop"} {
 			port.dialNamed(library).play(`
 				CLUSTER SLOTS -> [[0 4095 ["127.0.0.1" 13 "…" []]] [4096 8191 ["127.0.0.1" 12 …]] [8192 12287 ["127.0.0.1" 11 …]] [12288 16383 …]]
 				CLUSTER SHARDS -> [["slots" [0 4095] "nodes" [["id" "…" "port" 13 …]]] ["slots" [4096 8191 12288 16383] …] ["slots" [8192 12287] …]]
@@ -169,14 +169,14 @@ func TestARedirectWaitsForWhatIsStillComing(t *testing.T) {
 
 func TestATransactionBeginsOnlyAtThePrimary(t *testing.T) {
 	r := startRoutedRig(t, func(l *limits) { l.redirectInterval = time.Hour })
-	for _, library := range []string{"", "ioredis", "redis-py"} {
+	for _, library := range []string{"", "ioredis"} {
 		p := r.dialNamed(library)
 		p.play("GET a -> -MOVED…") // which uses up the redirect of a plain request
 		p.send("WATCH c", "MULTI", "INCR c", "INCR c", "EXEC")
 		p.expect(movedC, "OK", movedC, movedC, "-EXECABORT…")
 		p.play("WATCH c -> " + movedC + "\nWATCH b -> OK\n" + multi("SET b 1") + " -> [OK]")
 	}
-	r.dialNamed("redis-py").play("MULTI -> OK\nINCR c -> " + movedC + "\nEXEC -> -EXECABORT…")
+	r.dialNamed("shop").play("MULTI -> OK\nINCR c -> " + movedC + "\nEXEC -> -EXECABORT…")
 	r.dialNamed("ioredis").play("GET a -> -MOVED…\n" + multi("INCR c") + " -> " + movedC)
 	for _, library := range []string{"go-redis", "rueidis", "node-redis"} { // which keep to the connection
 		r.dialNamed(library).play("WATCH c -> OK\nGET c -> …\n" + multi("SET c 1") + " -> [OK]")
@@ -231,15 +231,46 @@ func TestAnotherSlotsWatchLetsNoRequestPassARedirectedOne(t *testing.T) {
 	p.play(multi("SET b 1") + " -> [OK]")
 }
 
-func TestRedisPyWithAsyncioIsNeverRedirected(t *testing.T) {
+func TestRedisPyHasOneNodeAndIsNeverRedirected(t *testing.T) {
 	r := startRoutedRig(t, eager)
-	p := r.dial()
-	p.send("CLIENT SETINFO LIB-NAME redis-py", "CLIENT SETINFO LIB-VER 7.4.0")
-	p.expect("OK", "OK")
-	p.play("INCR c -> 1\nWATCH c -> OK")
-	slow := r.dialNamed("redis-py") // as is one of that client's, if the client is busy
-	slow.play("CLIENT SETINFO LIB-VER 7.4.0 -> OK\nINCR c -> 2")
-	startRoutedRig(t, eager).dialNamed("redis-py").play("CLIENT SETINFO LIB-VER 7.4.0 -> OK\nINCR c -> " + movedC)
+	r.anyKey.dialNamed("redis-py").play(`CLUSTER SLOTS -> [[0 16383 ["127.0.0.1" 1… "…" []]] [0 0 […]] [0 0 […]]]`)
+	r.backend.turn(0, 1, 1, topology.Settled) // and still it stays
+	r.dialNamed("redis-py").play(`CLUSTER SLOTS -> [[0 16383 ["127.0.0.1" 13 "…" []]] [0 0 […]] [0 0 […]]]
+		INCR c -> 1
+		WATCH c -> OK
+		` + multi("INCR c") + " -> [2]\n" + multi("INCR c") + " -> [3]")
+	r.closeHeld()
+	r.dialNamed("redis-py").play(`CLUSTER SLOTS -> [[0 16383 ["127.0.0.1" 11 "…" []]] [0 0 ["127.0.0.1" 12 "…" []]]]`)
+}
+
+func TestRedisPyMayHaveWatchedAnySlotAtAFailedNode(t *testing.T) {
+	r := startRoutedRig(t, nil)
+	layout := *r.backend.Layout()
+	layout.Orphaned = layout.Serial
+	r.backend.layout.Store(&layout)
+	r.dialNamed("redis-py").play(multi("INCR b") + " -> -TRYAGAIN: a node has failed…\n" + multi("INCR b") + " -> [1]")
+}
+
+func TestIoredisKeepsTheNodesThatHaveNoSlots(t *testing.T) {
+	r := startRoutedRig(t, nil)
+	r.backend.setLayout(true, func(topology.Shard) topology.NodeID { return 1 })
+	layout := *r.backend.Layout()
+	layout.Running = []topology.Endpoint{portOf(1, 10), portOf(3, 10), portOf(2, 10)}
+	r.backend.layout.Store(&layout)
+	r.dialNamed("ioredis").play(`CLUSTER SLOTS -> [[0 0 ["127.0.0.1" 11 …] ["127.0.0.1" 13 …] ["127.0.0.1" 12 …]] [0 4095 ["" 0 "" []] ["127.0.0.1" 11 …`)
+}
+
+func TestNothingStartsThatIoredisIsAboutToSendAgain(t *testing.T) {
+	r := startRoutedRig(t, nil)
+	p := r.dialNamed("ioredis")
+	r.backend.hold()
+	p.send("INCR c", "DBSIZE", "INCR c", "INCR c")
+	first := r.backend.take(t, 1)
+	must(t, p.Conn.(*net.TCPConn).CloseWrite())
+	eventually(t, "the end has arrived", r.connections()[0].socket.HungUp)
+	r.backend.answer(first)
+	p.expect("1", "…", "-…", "-…")
+	r.anyKey.dial().play(`GET c -> "1"`)
 }
 
 func TestASlotMapIsEncodedOnceForEachLayout(t *testing.T) {

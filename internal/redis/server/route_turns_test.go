@@ -49,14 +49,14 @@ func TestAWatchIsTakenOnlyWhereMapsSendItsExec(t *testing.T) {
 	r := startRoutedRig(t, func(l *limits) { l.maxTurnTime = 0 })
 	for _, phase := range []topology.Phase{topology.Leaderless, topology.Turning} {
 		r.backend.turn(1, 3, 2, phase)
-		r.dialNamed("redis-py").play("WATCH c -> " + movedC)
+		r.dialNamed("shop").play("WATCH c -> " + movedC)
 	}
 	r.backend.turn(1, 2, 2, topology.Settled)
 	layout := *r.backend.Layout()
 	layout.Shards = append([]topology.ShardLayout(nil), layout.Shards...)
 	layout.Shards[1].Kept = map[topology.Slot]topology.Endpoint{slotC: portOf(3, 10)}
 	r.backend.layout.Store(&layout)
-	r.dialNamed("redis-py").play(`WATCH c -> OK
+	r.dialNamed("shop").play(`WATCH c -> OK
 		CLUSTER SLOTS -> [[0 4095 …] [4096 7364 ["127.0.0.1" 12 …]] [7365 7365 ["127.0.0.1" 13 …]] [7366 8191 ["127.0.0.1" 12 …]] …]`)
 }
 

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/homestead-db/homestead/internal/redis/resp"
+	"github.com/homestead-db/homestead/internal/sys/poll"
 )
 
 // A connection needs a seat, of which there are as many as the process has files to spare.
@@ -48,6 +49,7 @@ func (s *Server) admit(accepted net.Conn, resumedAt time.Duration, bySlot bool) 
 	}
 	s.accepted++
 	c := newConn(s, accepted, s.accepted)
+	c.parting.held = s.settling.Load()
 	if c.lateness.resumedAt = resumedAt; bySlot {
 		c.routing = new(routing)
 	}
@@ -141,5 +143,5 @@ func (s *Server) shed() {
 	for _, c := range readers {
 		c.turnAway()
 	}
-	go s.part(s.stopping, writers)
+	go s.part(s.stopping, writers, poll.Now())
 }

@@ -121,7 +121,6 @@ type Server struct {
 	streamBase call.Stream
 	keyspace   keyspace.Counter
 
-	asyncioHosts         library.Hosts
 	turns                turns
 	maps                 atomic.Pointer[slotmap.Set]
 	commands, redirected atomic.Uint64
@@ -142,12 +141,15 @@ type Server struct {
 	longBatches atomic.Int32
 	// lineMoved says that the first in line for the budget has read replies or had its turn, since the patrol last looked.
 	lineMoved atomic.Bool
-	// settling is set once a stop lets no more transactions begin: see parting.go.
-	settling atomic.Bool
+	// settling is set once a stop has begun to hold connections, at settlingSince: see parting_together.go.
+	settling      atomic.Bool
+	settlingSince time.Duration
 
-	stopping context.Context // done once Shutdown is called
-	stop     context.CancelFunc
-	running  sync.WaitGroup
+	closing   context.Context // done once that closes the connections that it has held
+	closeHeld context.CancelFunc
+	stopping  context.Context // done once it closes its ports
+	stop      context.CancelFunc
+	running   sync.WaitGroup
 
 	lobby openfiles.Lobby // see seats.go
 
@@ -185,13 +187,14 @@ func newServer(o Options, l limits) (*Server, error) {
 		conns:      make(map[*conn]struct{}),
 	}
 	s.keyspace.Cluster, s.keyspace.Do = o.Cluster, s.submitAll
-	s.turns.redirects.Patience = l.fetchTime
+	s.turns.redirects.Patience, s.blocked.Patience = l.fetchTime, l.blindTime
 	s.scheduler, s.firstQueue = fiber.NewScheduler(o.Loop)
 	s.windows = newWindows(o.Cluster.Shards, s.budget)
 	if o.TLS != nil {
 		s.handshakes = handshake.NewTurns(o.TLS)
 	}
 	s.stopping, s.stop = context.WithCancel(context.Background())
+	s.closing, s.closeHeld = context.WithCancel(s.stopping)
 	s.pulse.beat.Store(int64(poll.Now()))
 	s.running.Go(s.patrol)
 	return s, nil
@@ -241,11 +244,13 @@ func (s *Server) serve(l net.Listener, bySlot bool) error {
 // Shutdown lets pipelines and transactions end, sends the replies that are owed for as long as they are
 // taken, and closes every connection. If ctx ends first, it drops the remaining replies.
 func (s *Server) Shutdown(ctx context.Context) error {
-	s.settleTransactions(ctx) // with the port open, as a refused connection is a failed one too
+	began := poll.Now()
+	s.awaitKeepers(ctx) // with the ports open, as a refused connection is a failed one too
+	s.closeTogether(ctx, began)
 	s.stop()
 	defer s.scheduler.Close()
 	conns := s.connections()
-	s.part(ctx, conns)
+	s.part(ctx, conns, min(poll.Now(), began+library.StuckTime)) // which leaves time for its last stage
 	stopped := make(chan struct{})
 	go func() {
 		s.running.Wait()

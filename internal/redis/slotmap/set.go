@@ -25,15 +25,16 @@ func NewSet(cluster *topology.Cluster, self topology.Node, secure bool, layout *
 	source := func(addr string) Source {
 		return Source{Cluster: cluster, Self: topology.Endpoint{Node: self.ID, Addr: addr}, Secure: secure}
 	}
-	whole := func(addr string) func() *Map {
-		return sync.OnceValue(func() *Map { return source(addr).Whole(otherLeaders(layout, self.ID)) })
-	}
+	whole := func(addr string) func() *Map { return sync.OnceValue(source(addr).Whole) }
 	set := &Set{Layout: layout, OfAnyKeyPort: whole(self.ClientAddr), OfClusterPort: whole(self.ClusterAddr)}
 	if layout.Direct {
 		set.OfAnyKeyPort = sync.OnceValue(func() *Map {
-			return source(cmp.Or(self.ClusterAddr, self.ClientAddr)).ByShard(func(shard topology.Shard) (topology.Endpoint, map[topology.Slot]topology.Endpoint) {
+			s := source(cmp.Or(self.ClusterAddr, self.ClientAddr))
+			m := s.ByShard(func(shard topology.Shard) (topology.Endpoint, map[topology.Slot]topology.Endpoint) {
 				return layout.Shards[shard].Primary, layout.Shards[shard].Kept
 			})
+			m.idle = s.withoutSlots(m, layout.Running)
+			return m
 		})
 		set.OfClusterPort = set.OfAnyKeyPort
 		set.OmitSelf = !slices.ContainsFunc(layout.Shards, func(s topology.ShardLayout) bool { return s.Primary.Node == self.ID })
@@ -44,14 +45,4 @@ func NewSet(cluster *topology.Cluster, self topology.Node, secure bool, layout *
 		})
 	})
 	return set
-}
-
-// otherLeaders returns as many as any client is told of.
-func otherLeaders(layout *topology.Layout, self topology.NodeID) (others []topology.Endpoint) {
-	for _, shard := range layout.Shards {
-		if l := shard.Leader; l.Addr != "" && l.Node != self && len(others) < MaxSpares && !slices.Contains(others, l) {
-			others = append(others, l)
-		}
-	}
-	return others
 }

@@ -25,8 +25,8 @@ type Map struct {
 	secure    bool
 	primaries []*primary // the process that answers comes first, even if it has no slots
 	claims    []claim    // in the order of their slots
-	// spares are other nodes, which a client may ask for a map once its primary has gone.
-	spares []*primary
+	// idle are the nodes without slots that may be running.
+	idle []*primary
 
 	encoded [views][2]cached // by whether it is in RESP3
 }
@@ -88,13 +88,20 @@ func (s Source) ByShard(endpointsOf func(topology.Shard) (topology.Endpoint, map
 	return m
 }
 
-// Whole returns a map that gives every slot to the process itself. It knows of up to MaxSpares others.
-func (s Source) Whole(others []topology.Endpoint) *Map {
+// withoutSlots returns those of some endpoints that a map gives none.
+func (s Source) withoutSlots(m *Map, endpoints []topology.Endpoint) (idle []*primary) {
+	for _, endpoint := range endpoints {
+		if p := s.primary(endpoint); !slices.ContainsFunc(m.serving(), func(q *primary) bool { return q.id == p.id }) {
+			idle = append(idle, p)
+		}
+	}
+	return idle
+}
+
+// Whole returns a map that gives every slot to the process itself.
+func (s Source) Whole() *Map {
 	m := &Map{secure: s.Secure, primaries: []*primary{s.primary(s.Self)}}
 	m.give(topology.SlotRange{End: topology.Slots}, m.primaries[0])
-	for _, endpoint := range others {
-		m.spares = append(m.spares, s.primary(endpoint))
-	}
 	return m
 }
 
@@ -134,13 +141,14 @@ func (m *Map) serving() []*primary {
 	return m.primaries
 }
 
-// primaryFor spreads clients' hosts over the primaries. All nodes pick the same, and few hosts change theirs when one comes or goes.
-func (m *Map) primaryFor(clientHost string) *primary {
+// servingFor returns the primaries that have slots, in an order that spreads clients' hosts over them.
+// All nodes pick the same, and few hosts change their first when one comes or goes.
+func (m *Map) servingFor(clientHost string) []*primary {
 	seed := xxhash.Sum64String(clientHost)
 	rank := func(p *primary) uint64 {
 		digest := xxhash.NewWithSeed(seed)
 		_, _ = digest.WriteString(p.id)
 		return digest.Sum64()
 	}
-	return slices.MaxFunc(m.serving(), func(a, b *primary) int { return cmp.Compare(rank(a), rank(b)) })
+	return slices.SortedFunc(slices.Values(m.serving()), func(a, b *primary) int { return cmp.Compare(rank(b), rank(a)) })
 }

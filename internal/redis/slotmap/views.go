@@ -39,43 +39,35 @@ const (
 	// OneMaster is for ioredis. It sends a command whose keys it cannot find, such as HS.DO, to any master, so that
 	// such commands would pass one another. But it skips a node without a host, and routes by the first that is left.
 	// So the primaries are listed where replicas belong, and a first claim, which the next overrides, names a single master.
+	// That claim lists every other node that may be running too. ioredis drops its connection to one that a map leaves out, and
+	// sends again what was under way there.
 	OneMaster
 	// WithSelf is for node-redis, which fails the requests that are under way on a node that a map leaves out, and
 	// routes by the last claim. A first claim keeps the node that has just redirected it.
 	WithSelf
-	// WithSpares is for redis-py, which forgets the nodes that it was given in favour of those in its map, and
-	// routes by the first claim. Last claims name the spares.
-	WithSpares
 	// OwnReplicas is for phpredis 5.3, which crashes at a MOVED to a new node if its map has no replica. Each primary is
 	// listed as its own, in its first claim.
 	OwnReplicas
 )
 
-// MaxSpares is how many second claims to a slot redis-py passes over.
-const MaxSpares = 5
-
 // AppendSlots appends the reply to CLUSTER SLOTS for a client on some host.
 func (m *Map) AppendSlots(out []byte, dialect Dialect, clientHost string, resp3 bool) []byte {
-	var first, last []*primary // these claim slot 0 in vain
+	var first []*primary // these claim slot 0 in vain
 	v := claimsView
 	switch {
-	case dialect == OneMaster && len(m.serving()) > 1:
-		first, v = []*primary{m.primaryFor(clientHost)}, claimsAsReplicasView
+	case dialect == OneMaster && len(m.serving())+len(m.idle) > 1:
+		first, v = append(m.servingFor(clientHost), m.idle...), claimsAsReplicasView
 	case dialect == WithSelf && len(m.primaries[0].ranges) == 0:
 		first = m.primaries[:1]
-	case dialect == WithSpares:
-		last = m.spares
 	case dialect == OwnReplicas:
 		v = claimsTwiceView
 	}
-	appendVain := func(primaries []*primary) {
-		for _, p := range primaries {
-			out = appendClaim(out, topology.SlotRange{End: 1}, resp3, p)
-		}
+	if first == nil {
+		out = resp.AppendArray(out, len(m.claims))
+	} else {
+		out = appendClaim(resp.AppendArray(out, 1+len(m.claims)), topology.SlotRange{End: 1}, resp3, first...)
 	}
-	out = resp.AppendArray(out, len(first)+len(m.claims)+len(last))
-	appendVain(first)
-	out = m.appendView(out, v, resp3, func() (b []byte) {
+	return m.appendView(out, v, resp3, func() (b []byte) {
 		listed := make(map[*primary]bool)
 		for _, c := range m.claims {
 			switch {
@@ -90,18 +82,33 @@ func (m *Map) AppendSlots(out []byte, dialect Dialect, clientHost string, resp3 
 		}
 		return b
 	})
-	appendVain(last)
-	return out
 }
 
 // AppendSole appends a reply to CLUSTER SLOTS that gives every slot to the one primary for a client's host. It is for
 // ioredis where no node redirects. That asks any node that it knows for its next map, so all must name the same. A first
 // claim, which the second overrides, has the others as replicas.
 func (m *Map) AppendSole(out []byte, clientHost string, resp3 bool) []byte {
-	sole := m.primaryFor(clientHost)
-	others := slices.DeleteFunc(slices.Clone(m.serving()), func(p *primary) bool { return p == sole })
-	out = appendClaim(resp.AppendArray(out, 2), topology.SlotRange{End: 1}, resp3, append([]*primary{sole}, others...)...)
-	return appendClaim(out, topology.SlotRange{End: topology.Slots}, resp3, sole)
+	nodes := m.servingFor(clientHost)
+	out = appendClaim(resp.AppendArray(out, 2), topology.SlotRange{End: 1}, resp3, nodes...)
+	return appendClaim(out, topology.SlotRange{End: topology.Slots}, resp3, nodes[0])
+}
+
+// maxSpares is how many second claims to a slot redis-py passes over.
+const maxSpares = 5
+
+// AppendWithSpares is AppendSole for redis-py, which forgets the nodes that it was given in favour of those in its map, and
+// routes by the first claim. Last claims name spares for it to ask. A client that is to stay gets the process that answers.
+func (m *Map) AppendWithSpares(out []byte, clientHost string, stay, resp3 bool) []byte {
+	nodes := m.servingFor(clientHost)
+	if self := m.primaries[0]; stay {
+		nodes = slices.Insert(slices.DeleteFunc(nodes, func(p *primary) bool { return p == self }), 0, self)
+	}
+	nodes = nodes[:min(len(nodes), 1+maxSpares)]
+	out = appendClaim(resp.AppendArray(out, len(nodes)), topology.SlotRange{End: topology.Slots}, resp3, nodes[0])
+	for _, spare := range nodes[1:] {
+		out = appendClaim(out, topology.SlotRange{End: 1}, resp3, spare)
+	}
+	return out
 }
 
 func appendClaim(out []byte, slots topology.SlotRange, resp3 bool, nodes ...*primary) []byte {

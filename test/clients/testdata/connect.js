@@ -26,4 +26,4 @@ async function serve(answer) {
   process.exit();
 }
 
-module.exports = { library, cluster, serve };
+module.exports = { library, cluster, connect, serve };

@@ -1,12 +1,14 @@
 """Sends batches through redis-py; senders_test.go in the folder above describes them.
 
 Usage: send.py standalone|cluster HOST PORT. Each line of input is a batch in JSON, and
-is answered with its outcomes.
+is answered with its outcomes by a thread of its own.
 """
 
 import json
 import os
 import sys
+import threading
+import time
 
 import redis
 
@@ -41,7 +43,7 @@ def pipeline(commands):
             return [outcome(error)]
 
 
-def transaction(key, spoil, commands):
+def transaction(key, spoil, think_millis, commands):
     with client.pipeline(transaction=True) as tx:
         try:
             tx.watch(key)
@@ -51,6 +53,7 @@ def transaction(key, spoil, commands):
             if tuned:
                 single(["EXISTS", key])
             return "unsent"
+        time.sleep(think_millis / 1000)
         tx.multi()
         for words in commands:
             tx.execute_command(*words)
@@ -62,7 +65,18 @@ def transaction(key, spoil, commands):
             return outcome(error)
 
 
-for line in sys.stdin:
-    batch = json.loads(line)
+def answer(batch):
     key, commands = batch["Watch"], batch["Commands"]
-    print(json.dumps([transaction(key, batch["Spoil"], commands)] if key else pipeline(commands)), flush=True)
+    outcomes = [transaction(key, batch["Spoil"], batch["ThinkMillis"], commands)] if key else pipeline(commands)
+    with printing:
+        print(json.dumps({"ID": batch["ID"], "Outcomes": outcomes}), flush=True)
+
+
+def fail(failure):
+    threading.__excepthook__(failure)
+    os._exit(1)
+
+
+printing, threading.excepthook = threading.Lock(), fail
+for line in sys.stdin:
+    threading.Thread(target=answer, args=[json.loads(line)]).start()

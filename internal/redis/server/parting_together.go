@@ -1,0 +1,132 @@
+package server
+
+import (
+	"context"
+	"time"
+
+	"github.com/homestead-db/homestead/internal/redis/command"
+	"github.com/homestead-db/homestead/internal/redis/library"
+	"github.com/homestead-db/homestead/internal/sys/poll"
+)
+
+// When a pipeline of redis-py's asyncio cluster client meets a closed connection or port, the client closes all its
+// other connections. Their tasks then send again what was under way, and go on with their transactions without a WATCH.
+// Its blocking client cannot be told from it. So both are given one node for all slots, and that node keeps its ports and
+// all their connections open until none of those has anything under way. It then closes them together.
+//
+// Meanwhile a connection that is between two pipelines is held: its next write waits. If the rest have not got that far
+// by the end of a round, the write runs after all, and its connection is held again after it.
+
+const (
+	// roundTime lets a connection that has just been sent a request prove to be silent.
+	roundTime = library.HaltTime + 4*pollInterval
+	// refreshTime delays a map that such a client asks for after a failure. All its tasks have then met their closed
+	// connections before any can write to another node.
+	refreshTime = 100 * time.Millisecond
+	// askingTime is how long the ports then stay open, for a client whose other nodes have all been replaced.
+	askingTime = time.Second
+)
+
+// closeTogether closes those connections. Any later one is closed at its first write.
+func (s *Server) closeTogether(ctx context.Context, began time.Duration) {
+	s.holdTogether(ctx, began)
+	s.closeHeld()
+	var wait time.Duration
+	for _, c := range s.connections() {
+		if c.mu.Lock(); c.held() {
+			c.stopReading()
+			wait = askingTime
+		}
+		c.mu.Unlock()
+	}
+	time.Sleep(wait)
+}
+
+// holdTogether returns once all those connections may be closed.
+func (s *Server) holdTogether(ctx context.Context, began time.Duration) {
+	s.settlingSince = poll.Now()
+	for s.settling.Store(true); ctx.Err() == nil; time.Sleep(pollInterval) {
+		all := true
+		for _, c := range s.connections() {
+			all = c.pollHolding(began, poll.Now()) && all
+		}
+		if all {
+			return
+		}
+	}
+}
+
+// pollHolding is pollParting, but holds the connection in place of closing it. It reports whether that need not be waited for.
+func (c *conn) pollHolding(began, now time.Duration) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	p := &c.parting
+	if c.closed || !c.has(library.ClosesTogether) {
+		p.held = !c.wrote.Load() && c.tx == nil // in case it has yet to give its name
+		return true
+	}
+	s := c.situation(began, now)
+	switch stage := s.Stage(); {
+	case p.held || stage == library.CutOff:
+		return true
+	case stage == library.Closing && c.tx == nil:
+		c.hold()
+		return false // its client has until the next poll to take the last reply
+	case stage != library.Closing:
+		p.stage = stage
+	}
+	c.dripWithheld(s)
+	c.task.Wake() // in case it is blocked
+	return false
+}
+
+func (c *conn) hold() {
+	c.parting.held, c.parting.stage = true, library.Serving
+	c.releaseWithheld(0)
+}
+
+func (c *conn) held() bool { return c.parting.held && c.has(library.ClosesTogether) }
+
+// settles reports whether a stop is waiting for the connection to have nothing under way.
+func (c *conn) settles() bool { return c.server.settling.Load() && c.has(library.ClosesTogether) }
+
+// awaitRelease precedes a held connection's request, and reports whether that may run.
+func (c *conn) awaitRelease(name []byte) bool {
+	switch lower(name) {
+	case "auth", "hello", "client", "cluster", "command", "ping", "unwatch":
+		return true
+	}
+	if spec := command.Lookup(name); spec != nil && spec.Flags&command.ReadOnly != 0 {
+		return true
+	}
+	closed := c.awaitClosing(roundTime - (poll.Now()-c.server.settlingSince)%roundTime)
+	if !closed {
+		c.parting.held, c.parting.stage = false, library.Withholding
+	}
+	return !closed
+}
+
+// awaitClosing reports whether the node closes its connections within some time, and then ends this one.
+func (c *conn) awaitClosing(limit time.Duration) (closed bool) {
+	closing, until := c.server.closing, c.now+limit
+	defer c.wakeAt(until).Stop()
+	defer context.AfterFunc(closing, c.task.Wake)()
+	c.await(func() bool { return closing.Err() != nil || c.stopped.Load() || c.now >= until })
+	if closing.Err() != nil {
+		c.stopReading()
+	}
+	return c.stopped.Load()
+}
+
+// beginWatching opens a transaction, and reports whether it did. One that a stop could unguard waits instead to be closed.
+func (c *conn) beginWatching() bool {
+	if !c.settles() {
+		c.transaction()
+		return true
+	}
+	if c.queue.calls == 0 { // as such a client sends nothing else with a WATCH
+		c.hold()
+	}
+	c.awaitClosing(max(roundTime, c.server.limits.roomTimeout))
+	return false
+}

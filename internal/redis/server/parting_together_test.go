@@ -1,0 +1,69 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"testing"
+
+	"github.com/homestead-db/homestead/internal/sys/poll"
+)
+
+func (r *rig) beginStop() (stopped chan error) {
+	stopped = make(chan error)
+	go func() { stopped <- r.Shutdown(context.Background()) }()
+	eventually(r.t, "the stop has begun", r.settling.Load)
+	return stopped
+}
+
+// Each write of the second connection waits for a round, so these outlast any fixed wait.
+func TestAStopClosesNoConnectionOfRedisPyWhileAnotherIsBusy(t *testing.T) {
+	for name, occupy := range map[string]func(*rig, *peer) (end func()){
+		"with a write": func(r *rig, p *peer) func() {
+			r.backend.hold()
+			p.send("INCR k")
+			calls := r.backend.take(r.t, 1)
+			return func() { r.backend.answer(calls); p.expect("1") }
+		},
+		"with a transaction": func(_ *rig, p *peer) func() {
+			p.play("WATCH k -> OK")
+			return func() { p.send("MULTI", "INCR k", "EXEC"); p.expect("OK", "QUEUED", "[1]") }
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := startRig(t, nil)
+			r.stopWindows()
+			busy, other := r.dialAs("redis-py"), r.dialAs("redis-py")
+			end := occupy(r, busy)
+			stopped := r.beginStop()
+			other.play("INCR n -> 1\nINCR n -> 2")
+			late := r.dialAs("redis-py")
+			end()
+			for _, p := range []*peer{busy, other, late} {
+				p.expectEnd()
+			}
+			must(t, errors.Join(busy.Close(), other.Close(), late.Close(), <-stopped))
+		})
+	}
+}
+
+func TestAHeldWriteOfRedisPyIsClosedUnanswered(t *testing.T) {
+	r := startRig(t, nil)
+	p := r.dialAs("redis-py")
+	r.awaitIdle()
+	r.connections()[0].pollHolding(poll.Now(), poll.Now())
+	r.stop()
+	p.send("INCR k")
+	if p.expectEnd(); r.backend.lastRequest().Kind.Changes() {
+		t.Error("the write has run")
+	}
+}
+
+func TestAStopEndsTheWaitOfRedisPy(t *testing.T) {
+	r := startRig(t, nil)
+	p := r.block("CLIENT SETINFO LIB-NAME redis-py", "BLPOP a 0")
+	stopped := r.beginStop()
+	p.expect("OK", "-TRYAGAIN: the node is stopping")
+	p.expectEnd()
+	must(t, <-stopped)
+}

@@ -1,0 +1,36 @@
+package clients
+
+import (
+	"os/exec"
+	"syscall"
+	"testing"
+
+	"github.com/homestead-db/homestead/internal/lab/dev"
+	"github.com/homestead-db/homestead/internal/lab/dev/devtest"
+)
+
+// An operator works on one region's nodes, by their indexes.
+type operator struct {
+	t       *testing.T
+	cluster *dev.Cluster
+	region  string
+}
+
+func (o operator) node(i int) dev.ManifestNode { return o.cluster.Manifest().NodesIn(o.region)[i] }
+
+func (o operator) stop(i int) {
+	node := o.node(i)
+	must(o.t, syscall.Kill(node.PID, syscall.SIGTERM))
+	await(o.t, node.Name+" to exit", func() bool { return o.node(i).State != dev.Running })
+}
+
+func (o operator) order(verb string, nodes ...int) {
+	order := exec.CommandContext(o.t.Context(), devtest.Binary(o.t), "nodes", verb)
+	for _, i := range nodes {
+		order.Args = append(order.Args, o.node(i).Name)
+	}
+	order.Args = append(order.Args, "--addr", o.node(0).Addr)
+	if output, err := order.CombinedOutput(); err != nil {
+		o.t.Fatalf("nodes %s: %v\n%s", verb, err, output)
+	}
+}
