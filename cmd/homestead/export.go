@@ -20,7 +20,7 @@ type exportFlags struct {
 	place                         backupPlace
 	at, match, format, path, rate string
 	partitions                    []string
-	replace                       bool
+	replace, breakSends           bool
 }
 
 func newExportCommand() *cobra.Command {
@@ -52,6 +52,7 @@ interrupted: run the same command again.`,
 	flags.StringVar(&f.path, "out", "", "the `file` to write (default standard output)")
 	flags.BoolVar(&f.replace, "replace", false, "overwrite that file if it exists")
 	flags.StringVar(&f.rate, "rate", backup.DefaultRate, "the most to read from each node of a running cluster in a second, as a `size`")
+	addBreakSendsFlag(cmd, &f.breakSends)
 	cmd.MarkFlagsOneRequired("addr", "from")
 	cmd.MarkFlagsMutuallyExclusive("addr", "from")
 	return cmd
@@ -84,8 +85,16 @@ func (f *exportFlags) run(cmd *cobra.Command) (err error) {
 	if err != nil {
 		return err
 	}
-	o.Moment.Scratch = scratch
-	return errors.Join(export.Run(cmd.Context(), o, output), remove())
+	if o.Moment.Scratch = scratch; len(f.partitions) > 0 {
+		o.Expected = f.names()
+	}
+	if !f.breakSends {
+		err = adviseOnSends(o.Moment.CheckSends(cmd.Context()))
+	}
+	if err == nil {
+		err = export.Run(cmd.Context(), o, output)
+	}
+	return errors.Join(err, remove())
 }
 
 // names returns the partitions to read, or none for all.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
 	"github.com/homestead-db/homestead/internal/backup"
@@ -45,6 +46,7 @@ A user who has been erased since the moment is never restored.`,
 	flags.BoolVar(&o.OtherCluster, "other-cluster", false, "allow chosen users to come from another cluster's backup")
 	flags.BoolVar(&o.OthersStopped, "others-stopped", false, "finish a whole restore although an earlier run was killed, or its machine lost")
 	flags.BoolVar(&o.SkipVerify, "skip-verify", false, "do not read the backup first; damage then stops the restore partway")
+	addBreakSendsFlag(cmd, &o.BreakSends)
 	flags.IntVar(&o.Parallel, "parallel", backup.DefaultParallel, "the `number` of the backup's shards to restore at once")
 	flags.StringVar(&shards, "shards", "", "restore only this `range` of the backup's shards, so that machines can share a whole restore")
 	flags.StringVar(&o.Scratch, "scratch", "", "the `folder` for sorting long logs (default $TMPDIR)")
@@ -73,15 +75,27 @@ A user who has been erased since the moment is never restored.`,
 		}
 		result, err := restore.Run(cmd.Context(), a, options, o)
 		if err != nil {
-			return err
+			return adviseOnSends(err)
 		}
 		return reportRestore(cmd, result)
 	}
 	return cmd
 }
 
+func addBreakSendsFlag(cmd *cobra.Command, allowed *bool) {
+	cmd.Flags().BoolVar(allowed, "break-sends", false, "with --at end, go on although some sends lose the writes that made them, or never run")
+}
+
+func adviseOnSends(err error) error {
+	if errors.Is(err, archive.ErrBrokenSends) {
+		return fmt.Errorf("%w; leave out --at end, or accept that with --break-sends", err)
+	}
+	return err
+}
+
 func reportRestore(cmd *cobra.Command, r restore.Result) error {
-	text := fmt.Sprintf("Restored %d keys of %d partitions, as of %s.", r.Keys, r.Users, archive.FormatDate(r.At))
+	counted := func(n int64, noun string) string { return fmt.Sprint(n, " ", english.PluralWord(int(n), noun, "")) }
+	text := fmt.Sprintf("Restored %s of %s, as of %s.", counted(r.Keys, "key"), counted(r.Users, "partition"), archive.FormatDate(r.At))
 	if r.Erased > 0 {
 		text += fmt.Sprintf(" Left out %d that have been erased since.", r.Erased)
 	}
@@ -91,6 +105,12 @@ func reportRestore(cmd *cobra.Command, r restore.Result) error {
 	_, err := fmt.Fprintln(cmd.OutOrStdout(), text)
 	if r.Lost > 0 {
 		err = errors.Join(err, fmt.Errorf("left out %d keys whose values were damaged at that moment; an earlier one may have them", r.Lost))
+	}
+	if r.Homeless > 0 {
+		err = errors.Join(err, fmt.Errorf("%d partitions have lost their homes and pins, as the backup does not name the region that was added for them", r.Homeless))
+	}
+	if r.Partial > 0 {
+		err = errors.Join(err, fmt.Errorf("%d partitions, such as %.64q, were themselves being restored at that moment: restore them from another, with --replace", r.Partial, r.PartialExample))
 	}
 	if r.Exist > 0 {
 		err = errors.Join(err, fmt.Errorf("left %d partitions alone, such as %.64q, as they have some of the chosen keys: add --replace, or narrow the choice with --match", r.Exist, r.Example))

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -47,7 +48,8 @@ type Options struct {
 	Follow bool
 	Keep   time.Duration
 	// Log is told of progress and of trouble.
-	Log io.Writer
+	Log   io.Writer
+	label string
 }
 
 // Create brings an archive up to date with a cluster. It returns a date, later than the cluster's
@@ -58,7 +60,7 @@ func Create(ctx context.Context, cluster *pull.Cluster, a *archive.Archive, o Op
 	}
 	running, stop := context.WithCancel(ctx)
 	defer stop()
-	c := &creation{Options: o, cluster: cluster, began: cluster.Began, stop: stop, pruner: newPruner(o.Every, o.Keep), meter: progress.New(o.Log, "backing up", progress.Bytes, 0)}
+	c := &creation{Options: o, cluster: cluster, began: cluster.Began, stop: stop, pruner: newPruner(o.Every, o.Keep), meter: progress.New(o.Log, cmp.Or(o.label, "backing up"), progress.Bytes, 0)}
 	defer c.meter.Stop()
 	group, running := errgroup.WithContext(running)
 	turns := make(chan struct{}, max(o.Parallel, 1))

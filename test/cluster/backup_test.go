@@ -281,7 +281,7 @@ func restoreChosenUsers(w world, url string) {
 	w.expectTool(false, "add --replace", restore("--partition", "ann", "--at", beforeMistake)...)
 	expectAnn("[[<nil> Anne yes] 0 0]")
 
-	w.expectTool(true, "Restored 1 keys", restore("--partition", "ann", "--match", "cart:*", "--at", beforeMistake)...)
+	w.expectTool(true, "Restored 1 key of", restore("--partition", "ann", "--match", "cart:*", "--at", beforeMistake)...)
 	expectAnn("[[kettle Anne yes] 0 0]")
 	for range 2 {
 		w.expectTool(true, "Restored 3 keys", restore("--partition", "{ann}", "--replace", "--at", beforeMistake)...)

@@ -67,14 +67,17 @@ func (s *shard) write(id lane.ID, once string, words ...any) *stream.Entry {
 	for _, word := range words {
 		args = append(args, fmt.Append(nil, word))
 	}
+	return s.run(id, partition.Of(args[1]), command.Program{Once: []byte(once), Commands: [][][]byte{args}})
+}
+
+func (s *shard) run(id lane.ID, name []byte, program command.Program) *stream.Entry {
 	s.date += 1e6
 	var tx store.Tx
-	name, program := partition.Of(args[1]), command.Program{Once: []byte(once), Commands: [][][]byte{args}}
 	s.pending.Begin(&tx, partition.Slot(name))
 	reply, _ := new(command.Runner).Run(&program, &tx, command.Env{Partition: name, Seed: uint64(s.date), NowMillis: int64(s.date / 1e6)}, nil)
 	effects := s.pending.Commit(&tx, uint64(s.date), nil)
 	if s.check(errors.Join(tx.End(), s.bank.Apply(effects))); reply[0] == '-' {
-		s.Fatalf("%v gives %s", words, reply)
+		s.Fatalf("%q gives %s", program.Commands, reply)
 	}
 	s.pending.Release(uint64(s.date))
 	s.cursor[id] = lane.Point{Epoch: 8, Position: s.cursor[id].Position + 1}

@@ -178,9 +178,11 @@ func (e *erasure) without(effects []byte) (_ []byte, dropped bool) {
 			left = store.AppendPut(left, w)
 		} else if command.IsOfSends(w) {
 			left = store.AppendPut(left, w)
+		} else if _, isKey := command.UserKey(w.Space, w.Key); isKey {
+			dropped = true
 		}
 	}
-	return left, true
+	return left, dropped
 }
 
 // notesErasure reports whether the lists have a partition's tombstone, if it has one.

@@ -22,7 +22,7 @@ type Partition struct {
 	Name []byte
 	// Effects put it in an empty store: its header, keys, members and ONCE ids.
 	Effects []byte
-	// Erased says that the user was erased after the moment, and so has no keys.
+	// Erased says that the user had keys, but was erased after the moment.
 	Erased bool
 }
 
@@ -50,21 +50,33 @@ func (b *Banks) Load(p *Partition) (_ *store.Bank, err error) {
 	return b.bank, b.bank.Apply(p.Effects)
 }
 
-// Home returns the region whose lane the partition was in, and whether it was pinned there.
-func (m *Moment) Home(p *Partition) (region string, pinned bool) {
-	header := partition.First(m.Topology(), p.Name, partition.Hash(p.Name))
+func (p *Partition) header() (_ partition.Header, stored bool) {
 	for w := range store.Writes(p.Effects) {
-		if w.Space != store.Headers {
-			continue
-		} else if stored, err := partition.DecodeHeader(w.Value); err == nil && int(stored.Lane) < len(m.Regions)+len(m.Added) {
-			header = stored
+		if w.Space == store.Headers {
+			header, err := partition.DecodeHeader(w.Value)
+			return header, err == nil
 		}
-		break
 	}
-	if added := int(header.Lane) - len(m.Regions); added >= 0 {
-		return m.Added[added], header.Pinned
+	return partition.Header{}, false
+}
+
+// Fenced reports that a restore was writing the partition in steps, so that it has only some of its keys.
+func (p *Partition) Fenced() bool {
+	header, _ := p.header()
+	return header.Fence != 0
+}
+
+// Home returns the region whose lane the partition was in, and whether it was pinned there.
+// The region is empty if the archive does not name it, as v0.7.0 could miss one that was added.
+func (m *Moment) Home(p *Partition) (region string, pinned bool) {
+	header, stored := p.header()
+	if !stored {
+		header = partition.First(m.Topology(), p.Name, partition.Hash(p.Name))
 	}
-	return m.Regions[header.Lane], header.Pinned
+	if regions := m.AllRegions(); int(header.Lane) < len(regions) {
+		region = regions[header.Lane]
+	}
+	return region, header.Pinned
 }
 
 // Each visits a shard's chosen partitions, always in the same order. Each is in memory whole,

@@ -48,6 +48,7 @@ type Cluster struct {
 
 	options        redis.Options
 	bytesPerSecond int64
+	members        []string
 
 	refreshing sync.Mutex
 	mu         sync.Mutex
@@ -75,6 +76,11 @@ func Dial(ctx context.Context, options redis.Options, bytesPerSecond int64) (*Cl
 		err = errors.New(`the cluster is still in the previous release's format: see "homestead finish-upgrade"`)
 	default:
 		c.Origin, c.Began, c.layout, c.askedAt = layout.Origin, stream.DateOf(layout.Date), layout, time.Now()
+		for _, n := range layout.Nodes {
+			if !c.Has(n.Region) {
+				c.members = append(c.members, n.Region)
+			}
+		}
 		return c, nil
 	}
 	c.Close()
@@ -199,6 +205,11 @@ func (n *remote) ask(ctx context.Context, founding string, r *stream.Request) (*
 		return nil, fmt.Errorf("its reply: %w", err)
 	}
 	return response, nil
+}
+
+// Has reports whether a region is a member, whether or not it answers.
+func (c *Cluster) Has(region string) bool {
+	return slices.Contains(c.members, region)
 }
 
 // Reach returns the address of a node in a region that answers, or nothing.

@@ -7,8 +7,11 @@ import (
 	"errors"
 	"fmt"
 	mathrand "math/rand/v2"
+	"slices"
+	"time"
 
 	"github.com/redis/go-redis/v9"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/homestead-db/homestead/internal/backup/archive"
 	"github.com/homestead-db/homestead/internal/base/topology"
@@ -16,8 +19,16 @@ import (
 	"github.com/homestead-db/homestead/internal/transfer/load"
 )
 
-// Chosen users are in use meanwhile. So each is restored by one write if that can hold it, and every
-// write has a ONCE id, or a repeat could undo what the user has done since.
+// Chosen users are in use meanwhile. So each is restored by one write if that can hold it, or else behind
+// a fence. Every write has a ONCE id, or a repeat could undo what the user has done since.
+
+const (
+	// largeWriteTime is how long one large write is tried. A slow link never takes it, but does take its pieces.
+	largeWriteTime = 10 * time.Second
+	piecesAtOnce   = 8
+)
+
+var errTooSlow = errors.New("the cluster does not take so large a write")
 
 func (j *job) restoreChosen(ctx context.Context, a *archive.Archive) error {
 	if j.Pattern == nil {
@@ -36,7 +47,9 @@ func (j *job) restoreChosen(ctx context.Context, a *archive.Archive) error {
 		s := j.newSender(ctx)
 		err := j.moment.Each(ctx, shard, func(p *archive.Partition) error {
 			u := j.userOf(p)
-			if j.count(func(r *Result) { r.Lost += int64(u.Lost) }); u.Keys > 0 {
+			if j.count(func(r *Result) { r.Lost += int64(u.Lost) }); p.Fenced() {
+				j.count(func(r *Result) { r.notePartial(p) })
+			} else if u.Keys > 0 {
 				region, _ := j.moment.Home(p)
 				return s.replace(j.serverFor(region), u)
 			} else if p.Erased {
@@ -91,48 +104,120 @@ func (j *job) putStep() string {
 	return command.LoadAdd
 }
 
+// write returns one that has some steps, and that runs only if the user has a nonce's fence, or none for zero.
+func (j *job) write(u *user, fence uint64, steps ...load.Command) load.Command {
+	if j.fences {
+		steps = slices.Insert(steps, 0, u.step(fence, command.LoadExpect, nil))
+	}
+	return once(u, steps...)
+}
+
 func once(u *user, steps ...load.Command) load.Command {
 	return load.Atomically(u.name, []any{"ONCE", "restore " + rand.Text()}, steps...)
 }
 
-// leftKeys reports whether the first step of a write, which made room, has more to delete.
-func leftKeys(reply *redis.Cmd, steps int) bool { return firstResult(reply, steps) == int64(1) }
+// leftKeys reports whether a write has made room, and has more to delete.
+func leftKeys(reply *redis.Cmd) bool {
+	parts, _ := reply.Slice()
+	return slices.ContainsFunc(parts, func(part any) bool {
+		results, _ := part.([]any)
+		return slices.Contains(results, any(int64(1)))
+	})
+}
 
 func (s *sender) replace(to *load.Server, u *user) error {
+	if len(u.pieces(command.LoadedBytes, command.LoadedWrites)) > 1 {
+		if err := s.putUnkeyed(to, u); err != nil {
+			return s.settle(u, err)
+		}
+	}
 	pieces := u.pieces(command.LoadedBytes, command.LoadedWrites)
 	if len(pieces) > 1 {
 		return s.settle(u, s.replaceInSteps(to, u))
 	}
-	return s.send(to, u.name, once(u, s.makeRoom(u), u.step(mathrand.Uint64(), s.putStep(), pieces[0].effects)), func(reply *redis.Cmd) error {
-		if leftKeys(reply, 2) {
-			return s.settle(u, s.replaceInSteps(to, u))
+	write := s.write(u, 0, s.makeRoom(u), u.step(mathrand.Uint64(), s.putStep(), pieces[0].effects))
+	judge := func(reply *redis.Cmd) error {
+		err := reply.Err()
+		if leftKeys(reply) || errors.Is(err, errTooSlow) || redis.HasErrorPrefix(err, command.LoadTooLarge) || s.Replace && redis.HasErrorPrefix(err, command.LoadFencedCode) {
+			err = s.replaceInSteps(to, u)
 		}
-		return s.settle(u, reply.Err())
+		return s.settle(u, err)
+	}
+	if len(pieces[0].effects) <= pieceBytes {
+		return s.send(to, u.name, write, judge)
+	}
+	s.large.Go(func() error {
+		ctx, cancel := context.WithTimeoutCause(s.ctx, largeWriteTime, errTooSlow)
+		defer cancel()
+		err := judge(do(ctx, to, write...))
+		if err != nil {
+			s.fail(err)
+		}
+		return err
 	})
+	return context.Cause(s.ctx)
 }
 
-// replaceInSteps is for a user who is too large for one write. Each key appears whole, but not all at once.
-// An interruption waits for it, as the user's old keys are gone by then.
-func (s *sender) replaceInSteps(to *load.Server, u *user) error {
-	if err := s.ctx.Err(); err != nil {
-		return err
-	}
-	ctx := context.WithoutCancel(s.ctx)
-	for more := true; more; {
-		reply := do(ctx, to, once(u, s.makeRoom(u))...)
-		if more = leftKeys(reply, 1); reply.Err() != nil {
-			return reply.Err()
+// putUnkeyed stores a user's ONCE ids in writes of their own, so that the keys may still fit in one.
+func (s *sender) putUnkeyed(to *load.Server, u *user) error {
+	ids := &user{Load: command.Load{Writes: u.Writes[:u.Unkeyed]}}
+	u.Writes, u.Unkeyed = u.Writes[u.Unkeyed:], 0
+	for i, piece := range ids.pieces(pieceBytes, pieceWrites) {
+		steps := []load.Command{u.step(0, command.LoadPut, piece.effects)}
+		if i == 0 && !s.Replace {
+			steps = append(steps, s.makeRoom(u))
 		}
-	}
-	nonce, put := mathrand.Uint64(), s.putStep()
-	for _, piece := range u.pieces(command.LoadedBytes/4, command.LoadedWrites) {
-		if err := do(ctx, to, once(u, u.step(nonce, put, piece.effects))...).Err(); redis.HasErrorPrefix(err, command.LoadExistsCode) {
-			return fmt.Errorf("a client has written one of the chosen keys of partition %.64q meanwhile, so it is only partly restored; --replace overwrites that", u.name)
-		} else if err != nil {
+		if err := do(s.ctx, to, load.Atomically(u.name, nil, steps...)...).Err(); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// replaceInSteps is for a user who is too large for one write. An interruption waits for it, as the user is fenced by then.
+func (s *sender) replaceInSteps(to *load.Server, u *user) error {
+	ctx, nonce := context.WithoutCancel(s.ctx), mathrand.Uint64()|1
+	fence := once(u, u.step(nonce, command.LoadFence, s.Pattern))
+	if !s.Replace {
+		fence = s.write(u, 0, u.step(nonce, command.LoadFence, s.Pattern), s.makeRoom(u))
+	}
+	if err := s.ctx.Err(); err != nil {
+		return err
+	} else if !s.fences {
+		return s.writeSteps(ctx, to, u, nonce)
+	} else if err := do(ctx, to, fence...).Err(); err != nil {
+		return err
+	}
+	err := s.writeSteps(ctx, to, u, nonce)
+	if err == nil {
+		err = do(ctx, to, s.write(u, nonce, u.step(nonce, command.LoadUnfence, nil))...).Err()
+	}
+	if err != nil && !redis.HasErrorPrefix(err, command.LoadErasedCode) {
+		return fmt.Errorf("partition %.64q refuses its clients until it has been restored with --replace: %s", u.name, err.Error())
+	}
+	return err
+}
+
+func (s *sender) writeSteps(ctx context.Context, to *load.Server, u *user, nonce uint64) error {
+	for more := true; more; {
+		reply := do(ctx, to, s.write(u, nonce, s.makeRoom(u))...)
+		if more = leftKeys(reply); reply.Err() != nil {
+			return reply.Err()
+		}
+	}
+	var err error
+	for pieces := u.pieces(pieceBytes, pieceWrites); len(pieces) > 0 && err == nil; {
+		var writing errgroup.Group
+		for n := 0; len(pieces) > 0 && (n == 0 || n < piecesAtOnce && !pieces[0].closes); n, pieces = n+1, pieces[1:] {
+			write := s.write(u, nonce, u.step(nonce, s.putStep(), pieces[0].effects))
+			writing.Go(func() error { return do(ctx, to, write...).Err() })
+		}
+		err = writing.Wait()
+	}
+	if redis.HasErrorPrefix(err, command.LoadExistsCode) {
+		return fmt.Errorf("a client has written one of the chosen keys of partition %.64q meanwhile, so it is only partly restored; --replace overwrites that", u.name)
+	}
+	return err
 }
 
 // settle counts what came of a user, and returns an error that should end the restore.

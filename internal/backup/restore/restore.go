@@ -39,6 +39,8 @@ type Options struct {
 	OthersStopped bool
 	// SkipVerify spares the reading of the backup before the first write.
 	SkipVerify bool
+	// BreakSends allows shards' ends that part a send from the write that made it.
+	BreakSends bool
 	Parallel   int
 	Scratch    string
 	Log        io.Writer
@@ -55,14 +57,30 @@ type Result struct {
 	Example       []byte
 	// Unfinished counts the shards that other runs of a whole restore have yet to do.
 	Unfinished int
+	// Homeless users had their homes in a region that the backup does not name.
+	Homeless int64
+	// Partial users, such as PartialExample, were themselves being restored at the moment.
+	Partial        int64
+	PartialExample []byte
 }
+
+func (r *Result) notePartial(p *archive.Partition) {
+	if p.Fenced() {
+		r.Partial, r.PartialExample = r.Partial+1, p.Name
+	}
+}
+
+// fencesFormat brought the steps of HS.LOAD that keep clients from a user who is half restored.
+const fencesFormat = 7
 
 // A job is one run of a restore.
 type job struct {
 	Options
-	moment *archive.Moment
-	near   *load.Server
-	homes  map[string]*load.Server // by region
+	moment  *archive.Moment
+	cluster *pull.Cluster
+	fences  bool
+	near    *load.Server
+	homes   map[string]*load.Server // by region
 	// nowMillis is the cluster's date as the job began.
 	nowMillis int64
 
@@ -77,7 +95,7 @@ func Run(ctx context.Context, a *archive.Archive, target redis.Options, o Option
 		return Result{}, fmt.Errorf("%s: %w", target.Addr, err)
 	}
 	defer cluster.Close()
-	j := &job{Options: o, homes: map[string]*load.Server{}, nowMillis: cluster.Began.Time().UnixMilli()}
+	j := &job{Options: o, cluster: cluster, fences: cluster.Format >= fencesFormat, homes: map[string]*load.Server{}, nowMillis: cluster.Began.Time().UnixMilli()}
 	if j.near, err = load.Dial(ctx, target); err != nil {
 		return Result{}, err
 	}
@@ -100,7 +118,7 @@ func Run(ctx context.Context, a *archive.Archive, target redis.Options, o Option
 	return j.result, err
 }
 
-// dialHomes connects to each region, since a user's first write makes its region the user's home.
+// dialHomes connects to each region that answers, so that a user's writes need not be forwarded.
 func (j *job) dialHomes(ctx context.Context, cluster *pull.Cluster, options redis.Options) {
 	var dialling sync.WaitGroup
 	defer dialling.Wait()
@@ -133,10 +151,13 @@ func (j *job) count(change func(*Result)) {
 }
 
 func (j *job) open(ctx context.Context, a *archive.Archive) (err error) {
-	if j.moment, err = a.At(ctx, j.At, j.Partitions); err == nil {
-		j.moment.Scratch, j.result.At = j.Scratch, j.moment.Date
+	if j.moment, err = a.At(ctx, j.At, j.Partitions); err != nil {
+		return err
 	}
-	return err
+	if j.moment.Scratch, j.result.At = j.Scratch, j.moment.Date; j.BreakSends {
+		return nil
+	}
+	return j.moment.CheckSends(ctx)
 }
 
 // pass does some work for each shard, a few at once, and shows how much of the backup has been read.
@@ -151,16 +172,20 @@ func (j *job) pass(ctx context.Context, label string, shards []topology.Shard, w
 	meter := progress.New(j.Log, label, progress.Bytes, total)
 	defer meter.Stop()
 	j.moment.Advanced = meter.Add
+	err := j.inParallel(ctx, shards, work)
+	if err == nil {
+		meter.Done()
+	}
+	return err
+}
+
+func (j *job) inParallel(ctx context.Context, shards []topology.Shard, work func(context.Context, topology.Shard) error) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(max(j.Parallel, 1))
 	for _, shard := range shards {
 		group.Go(func() error { return work(ctx, shard) })
 	}
-	err := group.Wait()
-	if err == nil {
-		meter.Done()
-	}
-	return err
+	return group.Wait()
 }
 
 // verify reads what is to be restored, so that a damaged backup changes nothing.

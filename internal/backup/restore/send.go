@@ -14,8 +14,8 @@ import (
 	"github.com/homestead-db/homestead/internal/transfer/load"
 )
 
-// A piece of a whole restore is small enough to be run and shipped like any other write.
-const pieceBytes, pieceWrites = 96 << 10, 1000
+// These bound each piece of a user who is written in several.
+const pieceBytes, pieceWrites = command.LoadedPieceBytes, 1000
 
 // A user is what is to be written of a partition.
 type user struct {
@@ -67,13 +67,20 @@ func (u *user) pieces(mostBytes, mostWrites int) (all []piece) {
 type sender struct {
 	*job
 	ctx     context.Context
+	fail    context.CancelCauseFunc
 	loaders map[*load.Server]*load.Loader
 	// later are to be sent once all earlier writes have been answered.
-	later []func() error
+	later        []func() error
+	waitingBytes int
+	// large are the chosen users who are being written by themselves.
+	large *errgroup.Group
 }
 
 func (j *job) newSender(ctx context.Context) *sender {
-	return &sender{job: j, ctx: ctx, loaders: map[*load.Server]*load.Loader{}}
+	s := &sender{job: j, loaders: map[*load.Server]*load.Loader{}, large: new(errgroup.Group)}
+	s.ctx, s.fail = context.WithCancelCause(ctx)
+	s.large.SetLimit(piecesAtOnce)
+	return s
 }
 
 // serverFor returns a user's former home, or else the region that the operator named.
@@ -95,10 +102,12 @@ func (s *sender) send(to *load.Server, queue []byte, write load.Command, judge l
 // flush returns once all has been answered.
 func (s *sender) flush() error {
 	var regions errgroup.Group
+	regions.Go(s.large.Wait)
 	for _, l := range s.loaders {
 		regions.Go(l.Flush)
 	}
 	later := s.later
+	s.waitingBytes = 0
 	if err := regions.Wait(); err != nil || len(later) == 0 {
 		return err
 	}

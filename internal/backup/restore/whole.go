@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -19,7 +18,6 @@ import (
 	"github.com/homestead-db/homestead/internal/backup/archive"
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/stream"
-	"github.com/homestead-db/homestead/internal/redis/command"
 	"github.com/homestead-db/homestead/internal/redis/event"
 	"github.com/homestead-db/homestead/internal/transfer/load"
 )
@@ -41,9 +39,6 @@ const signOutTime = 10 * time.Second
 
 // noteInterval is the most work that a crash wastes.
 const noteInterval = 15 * time.Second
-
-// maxUnclosed bounds the collections that wait for their records, and so the length of a partition's loading list.
-const maxUnclosed = 256
 
 // A plan is what all runs of one restore agree on.
 type plan struct {
@@ -138,17 +133,25 @@ func (j *job) restoreWhole(ctx context.Context, a *archive.Archive) error {
 	} else if p, err = j.agree(ctx, a, note); err != nil { // another machine may have been first
 		return err
 	}
+	var left int
 	err = j.signedIn(ctx, p, func() error {
-		return j.pass(ctx, "restoring", undone(j.Shards, note), func(ctx context.Context, shard topology.Shard) error {
+		err := j.pass(ctx, "restoring", undone(j.Shards, note), func(ctx context.Context, shard topology.Shard) error {
 			return j.fill(ctx, shard, p.nonce)
 		})
+		if err == nil {
+			note, err = j.readNote(ctx)
+		}
+		if left = len(undone(a.AllShards(), note)); err != nil || left > 0 {
+			return err
+		}
+		return j.inParallel(ctx, a.AllShards(), j.repeatErasures)
 	})
 	if err == nil {
 		note, err = j.readNote(ctx)
 	}
 	if err != nil {
 		return fmt.Errorf("%w; the same command goes on from here", err)
-	} else if left := len(undone(a.AllShards(), note)); left > 0 && note[planField] != "" { // or else another machine has found it finished
+	} else if left > 0 && note[planField] != "" { // or else another machine has found it finished
 		j.result.Unfinished = left
 		return nil
 	}
@@ -185,21 +188,21 @@ func undone(shards []topology.Shard, note map[string]string) []topology.Shard {
 
 // begin returns the reading of a shard that the first run has noted, or none if the shard is done, and how many of its
 // partitions are. Every run must read the very same: else the count would skip others, and a user be a mix of two states.
-func (j *job) begin(ctx context.Context, shard topology.Shard) (reading string, done int, err error) {
+func (j *job) begin(ctx context.Context, shard topology.Shard) (reading string, done int, resumes bool, err error) {
 	field, reading := fieldOf(shard), j.moment.Reading(shard)
 	results, err := load.Results(do(ctx, j.near, load.Atomically([]byte(NoteKey), nil,
 		load.Command{"HSETNX", NoteKey, field, "0 " + reading}, load.Command{"HGET", NoteKey, field}, load.Command{"HGET", NoteKey, planField})...), 3)
 	if err != nil || results[1] == shardDone || results[2] == nil { // without a plan, another machine has finished it all
-		return "", 0, err
+		return "", 0, false, err
 	}
 	count, reading, _ := strings.Cut(fmt.Sprint(results[1]), " ")
 	done, err = strconv.Atoi(count)
-	return reading, done, err
+	return reading, done, results[0] == int64(0), err
 }
 
 // fill restores one of the backup's shards, from where a note says that an earlier run got to.
 func (j *job) fill(ctx context.Context, shard topology.Shard, nonce uint64) error {
-	reading, skipped, err := j.begin(ctx, shard)
+	reading, skipped, resumes, err := j.begin(ctx, shard)
 	if err != nil || reading == "" {
 		return err
 	}
@@ -212,7 +215,7 @@ func (j *job) fill(ctx context.Context, shard topology.Shard, nonce uint64) erro
 		if visited++; visited <= skipped || bytes.Equal(p.Name, []byte(NoteKey)) {
 			return nil
 		}
-		if err := s.put(p, nonce); err != nil || time.Since(notedAt) < noteInterval {
+		if err := s.put(p, nonce, resumes); err != nil || time.Since(notedAt) < noteInterval {
 			return err
 		} else if err := s.flush(); err != nil {
 			return err
@@ -224,41 +227,4 @@ func (j *job) fill(ctx context.Context, shard topology.Shard, nonce uint64) erro
 		return err
 	}
 	return do(ctx, j.near, "HSET", NoteKey, fieldOf(shard), shardDone).Err()
-}
-
-// put sends a partition in pieces, side by side. Only one that closes a collection waits for the others.
-func (s *sender) put(p *archive.Partition, nonce uint64) error {
-	u := s.userOf(p)
-	region, pinned := s.moment.Home(p)
-	to := s.serverFor(region)
-	for i, piece := range u.pieces(pieceBytes, pieceWrites) {
-		queue, write := binary.AppendUvarint(slices.Clone(u.name), uint64(i)), u.step(nonce, command.LoadPut, piece.effects)
-		var err error
-		if send := func() error { return s.send(to, queue, write, unlessErased) }; !piece.closes {
-			err = send()
-		} else if s.later = append(s.later, send); len(s.later) == maxUnclosed {
-			err = s.flush()
-		}
-		if err != nil {
-			return err
-		}
-	}
-	s.count(func(r *Result) {
-		if r.Keys, r.Lost = r.Keys+int64(u.Keys), r.Lost+int64(u.Lost); p.Erased {
-			r.Erased++
-		} else if u.Keys > 0 {
-			r.Users++
-		}
-	})
-	if pinned && !p.Erased && s.homes[region] != nil {
-		return s.send(to, u.name, load.Command{"HS.MOVE", u.name, region, "PIN"}, (*redis.Cmd).Err)
-	}
-	return nil
-}
-
-func unlessErased(reply *redis.Cmd) error {
-	if redis.HasErrorPrefix(reply.Err(), command.LoadErasedCode) {
-		return nil
-	}
-	return reply.Err()
 }

@@ -23,6 +23,8 @@ type Header struct {
 	// Chosen is false while the lane is only the one that the partition's hash
 	// picked. It is not stored, as a header is only stored once it is true.
 	Chosen bool
+	// Fence, unless zero, names a restore that is writing the partition in steps. It is stored after the rest, where v0.7.0 does not look.
+	Fence uint64
 }
 
 // Code implements wire.Value.
@@ -77,6 +79,17 @@ func (h *Header) Epoch(laneEpoch lane.Epoch) int64 {
 // avoids the allocations of wire.Decode.
 func DecodeHeader(stored []byte) (h Header, err error) {
 	c := wire.Decoder(stored)
-	h.Code(&c)
+	if h.Code(&c); c.More() {
+		wire.Fixed(&c, &h.Fence)
+	}
 	return h, c.Err()
+}
+
+// Encode returns the header as it is stored.
+func (h *Header) Encode() []byte {
+	c := wire.Oldest.Encoder(nil)
+	if h.Code(&c); h.Fence != 0 {
+		wire.Fixed(&c, &h.Fence)
+	}
+	return c.Buffer()
 }

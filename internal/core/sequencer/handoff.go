@@ -6,7 +6,6 @@ import (
 
 	"github.com/homestead-db/homestead/internal/base/partition"
 	"github.com/homestead-db/homestead/internal/base/topology"
-	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/core/lane"
 	"github.com/homestead-db/homestead/internal/core/mobility"
@@ -16,7 +15,7 @@ import (
 )
 
 func (s *Sequencer) putHeader(name []byte, header partition.Header) {
-	s.tx.Put(store.Headers, name, wire.Append(nil, &header))
+	s.tx.Put(store.Headers, name, header.Encode())
 }
 
 // handOff makes the next entry the partition's last in this lane. The new

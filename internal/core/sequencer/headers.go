@@ -66,7 +66,7 @@ func (s *Sequencer) must(err error) {
 	}
 }
 
-// Vacate takes a partition one step toward having no header, unless it is pinned.
+// Vacate takes a partition one step toward having no header, unless it is pinned or fenced.
 func (s *Sequencer) Vacate(name []byte) { s.vacate(name, nil) }
 
 func (s *Sequencer) vacate(name []byte, reads *store.ReadSet) {
@@ -78,7 +78,7 @@ func (s *Sequencer) vacate(name []byte, reads *store.ReadSet) {
 	first := partition.First(s.Cluster, name, hash)
 	header, stored, err := Home(tx, s.Cluster, name, hash)
 	switch s.must(err); {
-	case !stored || header.Lane != s.Lane || header.Pinned:
+	case !stored || header.Lane != s.Lane || header.Pinned || header.Fence != 0:
 	case first.Lane == s.Lane:
 		s.dropHeader(slot, name, header, first)
 	case s.welcomes(first.Lane.Native(), header):

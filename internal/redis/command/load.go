@@ -28,12 +28,18 @@ const (
 	LoadClear = "clear"
 	// LoadVacant fails if a key matches a pattern.
 	LoadVacant = "vacant"
+	// LoadFence keeps clients from the partition while the keys that match a pattern are restored, and LoadUnfence lets them back.
+	LoadFence, LoadUnfence = "fence", "unfence"
+	// LoadExpect fails unless the fence is the nonce's. With zero there must be none, and a LoadClear after it must leave no key.
+	LoadExpect = "expect"
 )
 
 // The codes of its errors.
 const (
 	LoadErasedCode = "ERASED"
 	LoadExistsCode = "BUSYKEY"
+	// LoadTooLarge begins each that says that a write does too much.
+	LoadTooLarge = "transaction exceeds the limit"
 )
 
 // LoadedBytes of effects, or LoadedWrites puts, fit in one program beside a LoadClear.
@@ -42,9 +48,13 @@ const (
 	LoadedWrites = 10_000
 )
 
+// LoadedPieceBytes are few enough to be run and shipped like any other write, over any link.
+const LoadedPieceBytes = 96 << 10
+
 const (
 	errLoadErased    replyError = LoadErasedCode + " the partition has been erased since the backup"
 	errLoadExists    replyError = LoadExistsCode + " the partition has keys"
+	errLoadTooLarge  replyError = "ERR " + LoadTooLarge + " on the keys that one step of a restore deletes"
 	errLoadMalformed replyError = "ERR HS.LOAD is for \"homestead restore\", and these are not the partition's records"
 )
 
@@ -60,13 +70,23 @@ func load(r *Runner, args [][]byte) error {
 		return r.loadPuts(data, nonce, is(step, LoadPut))
 	case is(step, LoadClear), is(step, LoadVacant):
 		return r.loadClear(data, is(step, LoadVacant))
+	case is(step, LoadFence):
+		return r.loadFence(nonce, data)
+	case is(step, LoadExpect):
+		return r.loadExpect(nonce)
+	case is(step, LoadUnfence):
+		r.report.Fence = 0
+		return r.ok()
 	}
 	return errLoadMalformed
 }
 
 func (r *Runner) loadClear(pattern []byte, onlyCheck bool) error {
-	keys := slices.DeleteFunc(r.partitionKeys(math.MaxInt), func(k storedKey) bool { return !Matches(pattern, k.key) })
-	for _, k := range keys[:min(len(keys), LoadedWrites)] {
+	cost := 0
+	for _, k := range r.matchingKeys(pattern, erasedBytes) {
+		if cost += keyCostBytes + len(k.key); r.report.Fence != 0 && r.tx.WrittenBytes() > LoadedPieceBytes {
+			return r.count(1)
+		}
 		if o := r.openToRemove(k.key); o.exists && !o.fed && onlyCheck {
 			return errLoadExists
 		} else if o.exists && !o.fed {
@@ -74,7 +94,12 @@ func (r *Runner) loadClear(pattern []byte, onlyCheck bool) error {
 		}
 		r.closeObjects()
 	}
-	return r.count(min(len(keys)/(LoadedWrites+1), 1))
+	if cost <= erasedBytes {
+		return r.count(0)
+	} else if r.unfenced && r.report.Fence == 0 {
+		return errLoadTooLarge
+	}
+	return r.count(1)
 }
 
 func (r *Runner) loadPuts(effects []byte, nonce uint64, overwrite bool) error {
@@ -106,9 +131,12 @@ func (r *Runner) loadPuts(effects []byte, nonce uint64, overwrite bool) error {
 			r.key = append(appendID(r.key[:0], members[len(members)-1]), w.Key[idBytes:]...)
 			r.put(w.Space, r.key, w.Value)
 		case w.Space == store.Outcomes && bytes.HasPrefix(w.Key, outcomes):
-			if _, ok := once.Parse(w.Value); !ok {
+			outcome, ok := once.Parse(w.Value)
+			if !ok {
 				return errLoadMalformed
-			} else if _, found := r.load(w.Space, w.Key); !found && !once.Overdue(w.Value, r.earliest()) {
+			}
+			_, found := r.load(w.Space, w.Key)
+			if (!found || once.IsMarker(w.Key) && outcome.Deadline > r.erasedUpTo()) && !once.Overdue(w.Value, r.earliest()) {
 				r.put(w.Space, w.Key, w.Value)
 			}
 		default:
@@ -141,11 +169,15 @@ func (r *Runner) loadRecord(w store.Write, renew func(id uint64) uint64, overwri
 }
 
 // Matches reports whether a key matches a pattern of SCAN.
-func Matches(pattern, key []byte) bool { return matches(pattern, key, new(math.MaxInt)) }
+func Matches(pattern, key []byte) bool {
+	return string(pattern) == "*" || matches(pattern, key, new(math.MaxInt))
+}
 
 // A Load is what HS.LOAD is to store of a partition.
 type Load struct {
-	Writes []store.Write
+	// Writes begins with so many that are Unkeyed: a tombstone, ONCE ids and the records of sends.
+	Writes  []store.Write
+	Unkeyed int
 	// Keys counts those among the writes, and Lost those that are left out, as every replica had lost their values.
 	Keys, Lost int
 	ErasedAt   int64
@@ -166,6 +198,8 @@ func Loadable(effects, pattern []byte, nowMillis int64) (l Load) {
 			members[id] = append(members[id], w)
 		}
 	}
+	l.Unkeyed = len(l.Writes)
+	redactOutcomes(l.Writes)
 	for w := range store.Writes(effects) {
 		var c record
 		if w.Space != store.Records && w.Space != store.History || pattern != nil && !Matches(pattern, w.Key[hashBytes:]) {
@@ -181,4 +215,19 @@ func Loadable(effects, pattern []byte, nowMillis int64) (l Load) {
 		}
 	}
 	return l
+}
+
+// redactOutcomes takes the replies out of those that have been erased. A copy has them, and every marker, until they are purged.
+func redactOutcomes(writes []store.Write) {
+	var erasedUpTo int64
+	for _, w := range writes {
+		if marker, _ := once.Parse(w.Value); w.Space == store.Outcomes && once.IsMarker(w.Key) {
+			erasedUpTo = max(erasedUpTo, marker.Deadline)
+		}
+	}
+	for i, w := range writes {
+		if outcome, _ := once.Parse(w.Value); w.Space == store.Outcomes && !once.IsMarker(w.Key) && outcome.Erased(erasedUpTo) {
+			writes[i].Value = once.Redacted(w.Value)
+		}
+	}
 }

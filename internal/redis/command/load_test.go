@@ -88,6 +88,23 @@ func TestAnErasureFindsWhatARestoreLeftUnfinished(t *testing.T) {
 	}
 }
 
+func TestALoadRevivesNoErasedReply(t *testing.T) {
+	source, target := newHome(t), newHome(t)
+	order := program(Single, "getset {p}address none")
+	order.Once = []byte("order")
+	source.words("HS.ERASE", "{p}")
+	unpurged := source.contents()
+	source.words("SET", "{p}address", "secret")
+	source.write(order)
+	source.words("HS.ERASE", "{p}")
+	for _, w := range Loadable(slices.Concat(unpurged, source.contents()), nil, source.env.NowMillis).Writes {
+		target.words("HS.LOAD", "{p}", "1", fmt.Sprint(2*source.env.NowMillis), LoadPut, store.AppendPut(nil, w))
+	}
+	if target.expect(order, "-ERASED …"); bytes.Contains(target.contents(), []byte("secret")) {
+		t.Error("the reply has been stored")
+	}
+}
+
 func TestALoadThatAddsOverwritesNothing(t *testing.T) {
 	source, target := newHome(t), newHome(t)
 	source.words("SET", "{p}cart", "old")

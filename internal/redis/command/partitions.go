@@ -52,13 +52,18 @@ type storedKey struct {
 
 // partitionKeys returns the keys of the program's partition, overdue ones included. It stops with the first
 // whose name takes it over a size, in which each counts for keyCostBytes more.
-func (r *Runner) partitionKeys(mostBytes int) (keys []storedKey) {
+func (r *Runner) partitionKeys(mostBytes int) []storedKey {
+	return r.matchingKeys([]byte("*"), mostBytes)
+}
+
+// matchingKeys is partitionKeys for those that match a pattern.
+func (r *Runner) matchingKeys(pattern []byte, mostBytes int) (keys []storedKey) {
 	if !r.mayScan() {
 		return nil
 	}
 	visitor := func(space store.Space) func(storeKey, _ []byte) bool {
 		return func(storeKey, _ []byte) bool {
-			if key := storeKey[hashBytes:]; mostBytes >= 0 && bytes.Equal(partition.Of(key), r.env.Partition) {
+			if key := storeKey[hashBytes:]; mostBytes >= 0 && bytes.Equal(partition.Of(key), r.env.Partition) && Matches(pattern, key) {
 				keys, mostBytes = append(keys, storedKey{key, space}), mostBytes-keyCostBytes-len(key)
 			}
 			return mostBytes >= 0
@@ -104,8 +109,10 @@ func erase(r *Runner, _ [][]byte) error {
 	r.put(store.Outcomes, r.outcomeKey(nil), marker.Append(nil))
 	at := max(r.latest(), r.erasedAt()+1) // later than the last, whatever the clock of the home that made that
 	r.put(store.Members, appendTombstoneKey(nil, r.env.Partition), binary.AppendUvarint(nil, uint64(at)))
+	r.purgeSenders(at)
 	switch {
 	case cost <= erasedBytes:
+		r.report.Fence = 0
 		return r.count(removed)
 	case !r.alone:
 		return errErasesPart

@@ -35,7 +35,7 @@ const (
 	errEarly         replyError = EarlyCode + " the partition's home has yet to reach the date"
 
 	// numbersPerMilli leaves a number within seven bytes.
-	numbersPerMilli = 1 << 10
+	numbersPerMilli = store.SendsPerMilli
 	senderBytes     = 16
 )
 
@@ -139,6 +139,7 @@ func (r *Runner) deliver(sends []event.Send, abandoned bool) *event.Receipt {
 		fresh, failed := r.refusal == nil && s.Number > last, false
 		if fresh {
 			r.put(store.Members, r.receivedKey(s.From), binary.AppendUvarint(r.digits[:0], s.Number))
+			r.noteSender(s.From)
 			failed = r.receive(s, receipt.Done == 0, abandoned)
 		}
 		if r.refusal != nil {

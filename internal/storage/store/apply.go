@@ -146,7 +146,9 @@ func (a *applier) write(w *upcomingWrite) {
 	} else if s.gaps.tree != nil {
 		s.gaps.split(r)
 	}
-	a.tombstone = a.tombstone || space == Members && isTombstone(w.record)
+	if space == Members {
+		a.notePurge(r)
+	}
 	s.write(at, space, r)
 }
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"strings"
@@ -28,6 +29,23 @@ var errNoRoomToPurge = errors.New("the disk has too little room to write it agai
 
 func isTombstone(r record) bool {
 	return r.space() == Members && r.operation() == opPut && bytes.HasPrefix(r.key(), []byte(TombstonePrefix))
+}
+
+// OutboxPrefix begins the key in Members of a send, which goes on with seven bytes of a number that is at least its date times SendsPerMilli.
+const OutboxPrefix, SendsPerMilli = "\x00\x00\x00\x00\x00\x00\x00\x00\x81", 1 << 10
+
+// notePurge takes a record of Members as it is applied. A send stays for a while after it has run, so a purge
+// may come too early for one whose receiver was erased. The deletion of any from before an erasure calls for another.
+func (sh *Bank) notePurge(r record) {
+	if isTombstone(r) {
+		_, valueAt, end := r.layout()
+		atMillis, _ := binary.Uvarint(r[valueAt:end])
+		sh.tombstone, sh.erasedAtMillis = true, max(sh.erasedAtMillis, atMillis)
+	} else if sh.erasedAtMillis > 0 && r.operation() == opDelete && bytes.HasPrefix(r.key(), []byte(OutboxPrefix)) {
+		var number [8]byte
+		copy(number[1:], r.key()[len(OutboxPrefix):])
+		sh.tombstone = sh.tombstone || binary.BigEndian.Uint64(number[:])/SendsPerMilli <= sh.erasedAtMillis
+	}
 }
 
 // incurDebts notes, ahead of a checkpoint's commit, the purges that one of its banks calls for. A purge reaches

@@ -3,13 +3,18 @@ package export
 
 import (
 	"bufio"
+	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/homestead-db/homestead/internal/backup/archive"
+	"github.com/homestead-db/homestead/internal/base/partition"
 	"github.com/homestead-db/homestead/internal/base/progress"
+	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/redis/command"
 	"github.com/homestead-db/homestead/internal/redis/rdb"
 )
@@ -18,14 +23,28 @@ import (
 type Options struct {
 	Moment *archive.Moment
 	// Match, unless empty, is a pattern of SCAN's that keys must fit.
-	Match  string
-	Format Format
-	Log    io.Writer
+	Match string
+	// Expected are partitions that should have a key. One that has none is likely a mistake.
+	Expected [][]byte
+	Format   Format
+	Log      io.Writer
 }
 
 // Run writes the shards that the output lacks, and finishes that.
 func Run(ctx context.Context, o Options, output *Output) error {
-	m, shards := o.Moment, o.Moment.ShardsRead()[output.done.Shards:]
+	m := o.Moment
+	if digest, err := digestErasures(ctx, m, m.ShardsRead()[:output.done.Shards]...); err != nil {
+		return err
+	} else if digest != output.done.Erasures {
+		_, _ = fmt.Fprintln(o.Log, "Users have been erased since, so it begins again.")
+		if err := output.rewind(); err != nil {
+			return err
+		}
+	}
+	shards := m.ShardsRead()[output.done.Shards:]
+	lacking := slices.DeleteFunc(slices.Clone(o.Expected), func(name []byte) bool {
+		return !slices.Contains(shards, m.Topology().ShardOf(partition.Slot(name)))
+	})
 	total, err := m.Bytes(ctx, shards)
 	if err != nil {
 		return err
@@ -36,19 +55,33 @@ func Run(ctx context.Context, o Options, output *Output) error {
 	out, keys := bufio.NewWriterSize(output, 1<<20), output.done.Keys
 	for _, shard := range shards {
 		var banks archive.Banks
-		err := m.Each(ctx, shard, func(p *archive.Partition) error {
+		digest, err := digestErasures(ctx, m, shard)
+		if err != nil {
+			return err
+		}
+		output.done.Erasures += digest
+		err = m.Each(ctx, shard, func(p *archive.Partition) error {
+			if p.Fenced() {
+				output.done.Partial = append(output.done.Partial, string(p.Name))
+				return nil
+			}
 			bank, err := banks.Load(p)
 			if err != nil {
 				return err
 			}
 			home, _ := m.Home(p)
-			return command.Entries(bank, p.Name, m.Date.Time().UnixMilli(), func(e *rdb.Entry) error {
+			before := keys
+			err = command.Entries(bank, p.Name, m.Date.Time().UnixMilli(), func(e *rdb.Entry) error {
 				if o.Match != "" && !command.Matches([]byte(o.Match), e.Key) {
 					return nil
 				}
 				keys++
 				return o.Format(out, e, home)
 			})
+			if keys > before {
+				lacking = slices.DeleteFunc(lacking, func(name []byte) bool { return bytes.Equal(name, p.Name) })
+			}
+			return err
 		})
 		if err == nil {
 			err = out.Flush()
@@ -65,5 +98,24 @@ func Run(ctx context.Context, o Options, output *Output) error {
 	}
 	meter.Done()
 	_, err = fmt.Fprintf(o.Log, "Exported %s, as of %s.\n", progress.Keys(keys), m.Date.Time().UTC().Format(time.RFC3339Nano))
+	if partial := output.done.Partial; len(partial) > 0 {
+		err = errors.Join(err, fmt.Errorf("left out %d partitions, such as %.64q, as they were being restored at that moment", len(partial), partial[0]))
+	} else if len(lacking) > 0 {
+		err = errors.Join(err, fmt.Errorf("there is no chosen key of partition %.64q at that moment", lacking[0]))
+	}
 	return err
+}
+
+// digestErasures returns a sum that changes with each erasure in some shards.
+func digestErasures(ctx context.Context, m *archive.Moment, shards ...topology.Shard) (digest uint64, _ error) {
+	for _, shard := range shards {
+		erasures, err := m.Erasures(ctx, shard)
+		if err != nil {
+			return 0, err
+		}
+		for name, atMillis := range erasures {
+			digest += partition.Hash(fmt.Append(nil, atMillis, " ", name))
+		}
+	}
+	return digest, nil
 }

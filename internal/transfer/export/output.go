@@ -30,6 +30,10 @@ type state struct {
 	Shards int         `json:"shards"`
 	Keys   int64       `json:"keys"`
 	Bytes  int64       `json:"bytes"`
+	// Erasures is a digest of those that the backup had in these shards, before they were written.
+	Erasures uint64 `json:"erasures"`
+	// Partial are the partitions that were left out, as they were being restored.
+	Partial []string `json:"partial,omitempty"`
 }
 
 // ToStream returns an output that cannot resume.
@@ -67,6 +71,12 @@ func ToFile(path, job string, replace bool) (*Output, error) {
 // Resumes returns the moment of the export that it goes on with, if any.
 func (o *Output) Resumes() (at stream.Date, resumes bool) { return o.done.Date, o.done.Shards > 0 }
 
+// rewind discards all that has been written.
+func (o *Output) rewind() error {
+	o.done = state{Job: o.done.Job}
+	return errors.Join(o.save(), o.file.Truncate(0))
+}
+
 func (o *Output) save() error {
 	text, err := json.Marshal(o.done)
 	if err != nil {
@@ -83,7 +93,7 @@ func (o *Output) endShard(at stream.Date, keys int64) error {
 	if err = errors.Join(err, o.file.Sync()); err != nil {
 		return err
 	}
-	o.done = state{o.done.Job, at, o.done.Shards + 1, keys, size}
+	o.done.Date, o.done.Shards, o.done.Keys, o.done.Bytes = at, o.done.Shards+1, keys, size
 	return o.save()
 }
 

@@ -1,0 +1,143 @@
+package restore
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/redis/go-redis/v9"
+
+	"github.com/homestead-db/homestead/internal/backup/archive"
+	"github.com/homestead-db/homestead/internal/base/partition"
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/redis/command"
+	"github.com/homestead-db/homestead/internal/transfer/load"
+)
+
+// This file has the writes that a whole restore makes for one user.
+
+// These bound what waits for earlier writes, and so the length of a partition's loading list.
+const maxWaiting, maxWaitingBytes = 256, 64 << 20
+
+// put sends a partition in pieces, side by side. Only one that closes a collection waits for the others.
+// Several pieces are fenced. The home comes last, as a write may have been placed elsewhere.
+func (s *sender) put(p *archive.Partition, nonce uint64, resumes bool) error {
+	u := s.userOf(p)
+	if p.Erased && resumes { // so an earlier run may have written some of their keys
+		if err := s.erase(s.ctx, erasedUser(u.name, u.ErasedAt)); err != nil {
+			return err
+		}
+		u.ErasedAt = math.MaxInt64
+	}
+	region, pinned := s.moment.Home(p)
+	s.count(func(r *Result) {
+		if r.Keys, r.Lost = r.Keys+int64(u.Keys), r.Lost+int64(u.Lost); p.Erased {
+			r.Erased++
+		} else if u.Keys > 0 {
+			r.Users++
+		}
+		if region == "" && (u.Keys > 0 || pinned) {
+			r.Homeless++
+		}
+		r.notePartial(p)
+	})
+	pieces := u.pieces(pieceBytes, pieceWrites)
+	fenced := s.fences && (len(pieces) > 1 || p.Fenced())
+	var stages [][]load.Command
+	if fenced {
+		stages = append(stages, []load.Command{u.step(nonce, command.LoadFence, []byte("*"))})
+	}
+	var first, closing []load.Command
+	for _, piece := range pieces {
+		if write := u.step(nonce, command.LoadPut, piece.effects); !piece.closes {
+			first = append(first, write)
+		} else if closing = append(closing, write); len(closing) == maxWaiting {
+			stages, first, closing = append(stages, first, closing), nil, nil
+		}
+		s.waitingBytes += len(piece.effects)
+	}
+	var last []load.Command
+	if fenced && !p.Fenced() {
+		last = append(last, u.step(nonce, command.LoadUnfence, nil))
+	}
+	if s.cluster.Has(region) && pinned {
+		last = append(last, load.Command{"HS.MOVE", u.name, region, "PIN"})
+	} else if s.cluster.Has(region) && u.Keys > 0 && !s.isNamedHome(u.name, region) {
+		last = append(last, load.Command{"HS.MOVE", u.name, region})
+	}
+	err := s.sendStages(s.serverFor(region), u.name, append(stages, first, closing, last))
+	if err == nil && (len(s.later) >= maxWaiting*load.Workers || s.waitingBytes >= maxWaitingBytes) {
+		return s.flush()
+	}
+	return err
+}
+
+// isNamedHome reports whether a partition is at home in a region by its name alone.
+func (j *job) isNamedHome(name []byte, region string) bool {
+	named, ok := partition.Named(j.cluster.Topology(), name)
+	return ok && j.cluster.Regions[named] == region && j.homes[region] != nil
+}
+
+// sendStages sends each stage's writes once all of the last one's have been answered.
+func (s *sender) sendStages(to *load.Server, name []byte, stages [][]load.Command) error {
+	if stages = slices.DeleteFunc(stages, func(writes []load.Command) bool { return len(writes) == 0 }); len(stages) == 0 {
+		return nil
+	}
+	for i, write := range stages[0] {
+		if err := s.send(to, binary.AppendUvarint(slices.Clone(name), uint64(i)), write, unlessErased); err != nil {
+			return err
+		}
+	}
+	if len(stages) > 1 {
+		s.later = append(s.later, func() error { return s.sendStages(to, name, stages[1:]) })
+	}
+	return nil
+}
+
+func unlessErased(reply *redis.Cmd) error {
+	if redis.HasErrorPrefix(reply.Err(), command.LoadErasedCode) {
+		return nil
+	}
+	return reply.Err()
+}
+
+// repeatErasures is for the users that an earlier run wrote, and whom the backup has since learned to be erased.
+func (j *job) repeatErasures(ctx context.Context, shard topology.Shard) error {
+	erasures, err := j.moment.Erasures(ctx, shard)
+	if err != nil {
+		return err
+	}
+	s := j.newSender(ctx)
+	for name, atMillis := range erasures {
+		u := erasedUser([]byte(name), atMillis)
+		if err := s.send(j.near, u.name, u.step(0, command.LoadPut, nil), func(reply *redis.Cmd) error {
+			if reply.Err() != nil {
+				return unlessErased(reply)
+			}
+			return j.erase(ctx, u)
+		}); err != nil {
+			return err
+		}
+	}
+	return s.flush()
+}
+
+// erasedUser returns one whose steps fail once the cluster has an erasure too.
+func erasedUser(name []byte, atMillis int64) *user {
+	return &user{name, command.Load{ErasedAt: atMillis - 1}}
+}
+
+// erase deletes the keys first. The tombstone says that all is done, should this run be interrupted too.
+func (j *job) erase(ctx context.Context, u *user) error {
+	for {
+		if left, err := do(ctx, j.near, u.step(0, command.LoadClear, []byte("*"))...).Int(); redis.HasErrorPrefix(err, command.LoadErasedCode) {
+			return nil
+		} else if err != nil {
+			return fmt.Errorf("erasing %.64q: %w", u.name, err)
+		} else if left == 0 {
+			return do(ctx, j.near, "HS.ERASE", u.name).Err()
+		}
+	}
+}

@@ -1,0 +1,68 @@
+package command
+
+import (
+	"bytes"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/homestead-db/homestead/internal/base/partition"
+	"github.com/homestead-db/homestead/internal/redis/event"
+	"github.com/homestead-db/homestead/internal/storage/store"
+)
+
+// step runs a program, and stores its fence as a sequencer does.
+func (h *home) step(p *Program) (reply string, report Report) {
+	reply, report = string(h.write(p)), h.runner.report
+	header := store.Write{Slot: h.slot, Space: store.Headers, Key: h.env.Partition, Value: (&partition.Header{Fence: report.Fence}).Encode()}
+	if err := h.shard.Apply(store.AppendPut(nil, header)); err != nil {
+		h.Fatal(err)
+	}
+	return reply, report
+}
+
+func TestAFenceAdmitsOnlyItsRestoreAndAnErasure(t *testing.T) {
+	h := newHome(t)
+	expect := func(text, want string, fenced bool) {
+		t.Helper()
+		if reply, report := h.step(program(Atomic, text)); !strings.HasPrefix(reply, want) || (report.Fence != 0) != fenced {
+			t.Fatalf("%s gives %q, and leaves the fence %x", text, reply, report.Fence)
+		}
+	}
+	h.check("set {p}a 1", "+OK")
+	expect("hs.load {p} 3 0 fence {p}*; hs.load {p} 3 0 vacant {p}*", "-"+LoadExistsCode, false)
+	expect("hs.load {p} 3 0 fence {p}*", "*1", true)
+	for _, p := range []*Program{program(Single, "get {p}a"), program(Multi, "del {p}a"), program(Versions, "{p}a"), program(Atomic, "get {p}a; hs.erase {p}"), parcel(event.Deliver, 0, nil)} {
+		if reply, report := h.step(p); reply != "" || !report.Fenced {
+			t.Errorf("behind a fence, %q gives %q", p.Commands, reply)
+		} else if _, report := h.read(p); !report.Overdue {
+			t.Errorf("behind a fence, %q is not left to the home", p.Commands)
+		}
+	}
+	source := newHome(t)
+	for i := range 30 {
+		source.words("HSET", "{p}hash", fmt.Sprint(i), strings.Repeat("orphan", 500))
+	}
+	h.words("HS.LOAD", "{p}", "3", "0", LoadPut, source.loadable()[0])
+	expect("hs.load {p} 0 0 expect -", "-"+LoadFencedCode, true)
+	expect("hs.load {p} 5 0 fence {p}a", "-"+LoadFencedCode, true)
+	if expect("hs.load {p} 5 0 fence *", "*1", true); bytes.Contains(h.contents(), []byte("orphan")) {
+		t.Error("the members that an unfinished restore had stored outlast the next")
+	}
+	expect("hs.load {p} 3 0 expect -; hs.load {p} 3 0 unfence -", "-"+LoadFencedCode, true)
+	expect("hs.erase {p}", "*1", false)
+}
+
+func TestAStepThatClearsIsBoundedInBytes(t *testing.T) {
+	h := newHome(t)
+	for i := range 400 {
+		h.words("SET", fmt.Sprintf("{p}%030000d", i), "1", "EX", "100")
+	}
+	h.expect(program(Atomic, "hs.load {p} 0 0 expect -; hs.load {p} 0 0 clear *"), "-ERR "+LoadTooLarge+"…")
+	for _, left := range []string{":1", ":1", ":0"} {
+		h.check("hs.load {p} 0 0 clear *", left)
+	}
+	if n := h.stored(store.Records); n != 0 {
+		t.Errorf("%d keys are left", n)
+	}
+}

@@ -1,0 +1,68 @@
+package command
+
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+	"strconv"
+	"sync"
+
+	"github.com/homestead-db/homestead/internal/base/partition"
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/storage/store"
+)
+
+// A value that was sent has been in its sender's outbox, and so may still be in the files and logs of the sender's shard.
+// So a receiver lists the other shards that have sent to it. Its erasure sends each a tombstone, which makes a purge due there.
+
+// sendersPrefix begins the key of that list, which has the first slot of each shard.
+const sendersPrefix = "\x00\x00\x00\x00\x00\x00\x00\x00\x80\x00\x00\x00\x00\x00\x00\x10"
+
+const slotBytes = 2
+
+func (r *Runner) noteSender(from []byte) {
+	cluster := topology.Cluster{Shards: max(r.env.Shards, 1)}
+	shard := cluster.ShardOf(partition.Slot(from))
+	if shard == cluster.ShardOf(partition.Slot(r.env.Partition)) {
+		return
+	}
+	first := uint16(cluster.SlotsOf(shard).First)
+	list, _ := r.load(store.Members, r.ownKey(sendersPrefix))
+	for i := 0; i+slotBytes <= len(list); i += slotBytes {
+		if binary.BigEndian.Uint16(list[i:]) == first {
+			return
+		}
+	}
+	r.put(store.Members, r.ownKey(sendersPrefix), binary.BigEndian.AppendUint16(slices.Clone(list), first))
+}
+
+// purgeSenders does nothing in a folder that was set aside, which is in no cluster.
+func (r *Runner) purgeSenders(atMillis int64) {
+	list, found := r.load(store.Members, r.ownKey(sendersPrefix))
+	if !found || r.env.Shards == 0 {
+		return
+	}
+	for list = slices.Clone(list); len(list) >= slotBytes; list = list[slotBytes:] {
+		slot := topology.Slot(binary.BigEndian.Uint16(list) % topology.Slots)
+		name := purgeTag(purgeNumbers()[slot])
+		tombstone := store.Write{Slot: slot, Space: store.Members, Key: appendTombstoneKey(nil, name), Value: binary.AppendUvarint(nil, uint64(atMillis))}
+		r.post(name, [][]byte{[]byte("hs.load"), name, []byte("0"), strconv.AppendInt(nil, math.MaxInt64, 10), []byte(LoadPut), store.AppendPut(nil, tombstone)})
+	}
+	r.delete(store.Members, r.ownKey(sendersPrefix))
+}
+
+// purgeTag names a partition that has nothing but such a tombstone.
+func purgeTag(number uint32) []byte {
+	return strconv.AppendUint([]byte("homestead:purge:"), uint64(number), 10)
+}
+
+// purgeNumbers has one for a tag in each slot.
+var purgeNumbers = sync.OnceValue(func() []uint32 {
+	numbers := make([]uint32, topology.Slots)
+	for n, left := uint32(1), len(numbers); left > 0; n++ {
+		if slot := partition.Slot(purgeTag(n)); numbers[slot] == 0 {
+			numbers[slot], left = n, left-1
+		}
+	}
+	return numbers
+})

@@ -1,0 +1,112 @@
+package cluster
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/homestead-db/homestead/internal/lab/dev"
+	"github.com/homestead-db/homestead/internal/lab/dev/devtest"
+)
+
+func TestAResumedRestoreKeepsHomesAndPinsAndNoErasedUser(t *testing.T) {
+	url := "file://" + filepath.Join(t.TempDir(), "backups")
+	old := startWith(t, dev.Options{Shards: 2, Workload: twoNearRegions()})
+	places := map[string]string{"{us-west/moved}": usEast + " 0", "{pinned}": usEast + " 1", "{placed}": usEast + " 0", "{ann}": "", "{bob}": "", "{eve}": ""}
+	for tag, place := range places {
+		old.surely(usWest, "SET", tag, "kettle")
+		old.surely(usWest, []any{"HS.MOVE", tag, usEast, "PIN"}[:3+strings.Count(place, "1")]...)
+	}
+	create := func() {
+		old.expectTool(true, "has every write", "backup", "create", "--to", url, "--addr", old.addrIn(usWest))
+	}
+	create()
+
+	w := open(t, devtest.Start(t, dev.Options{Shards: 1, Workload: twoNearRegions()}).ManifestPath())
+	restore := []string{"restore", "--from", url, "--addr", w.addrIn(usWest)}
+	w.expectTool(true, "not finished", append(restore, "--shards", "0")...)
+	w.surely(usWest, "HSET", "homestead:restore", "run 1", "killed")
+	w.expectTool(false, "killed", restore...)
+	for tag, place := range places {
+		if place == "" {
+			old.surely(usWest, "HS.ERASE", tag)
+		}
+	}
+	create()
+	w.expectTool(true, "Restored", append(restore, "--others-stopped")...)
+	for tag, place := range places {
+		if got := w.strongly(usWest, tag, []any{"GET", tag}); (got == "[kettle]") != (place != "") {
+			t.Errorf("%s reads %s", tag, got)
+		} else if place != "" {
+			w.awaitText(place, func() string { return w.placeOf(usWest, tag) })
+		}
+	}
+}
+
+func TestUsersAreRestoredOverASlowLink(t *testing.T) {
+	url, random := "file://"+filepath.Join(t.TempDir(), "backups"), rand.NewChaCha8([32]byte{})
+	w := startWith(t, dev.Options{Shards: 1, Workload: twoNearRegions()})
+	value := make([]byte, 50_000)
+	for i := range 60 {
+		_, _ = random.Read(value)
+		w.surely(usWest, "SET", fmt.Sprint("{ann}", i), value)
+	}
+	w.expectTool(true, "has every write", "backup", "create", "--to", url, "--addr", w.addrIn(usWest))
+	w.fault("cap", usWest, usEast, "1MB")
+	w.expectTool(true, "Restored 60 keys", "restore", "--from", url, "--addr", w.addrIn(usWest), "--partition", "ann", "--replace")
+}
+
+func TestNobodyReadsAUserWhoIsHalfRestored(t *testing.T) {
+	url := "file://" + filepath.Join(t.TempDir(), "backups")
+	w := startWith(t, dev.Options{Shards: 1, Workload: twoNearRegions()})
+	sample := []any{"MGET"}
+	fill := func(value string) {
+		for first := 0; first < 24_000; first += 1000 {
+			write := []any{"MSET"}
+			for i := range 1000 {
+				write = append(write, fmt.Sprint("{ann}", first+i), value)
+			}
+			w.surely(usWest, write...)
+			sample = append(sample, write[1])
+		}
+	}
+	fill("right")
+	w.expectTool(true, "has every write", "backup", "create", "--to", url, "--addr", w.addrIn(usWest))
+	fill("wrong")
+	all := func(value string) string { return "[" + strings.Repeat(" "+value, len(sample)-1)[1:] + "]" }
+	restore := []string{"restore", "--from", url, "--addr", w.addrIn(usWest), "--partition", "ann", "--replace"}
+
+	var done atomic.Bool
+	var reading sync.WaitGroup
+	defer reading.Wait()
+	defer done.Store(true)
+	for _, region := range w.cluster.Regions {
+		w.awaitText(all("wrong"), func() string { return fmt.Sprint(w.surely(region, sample...)) })
+		reading.Go(func() {
+			for !done.Load() {
+				if got, err := w.do(region, sample...).Result(); err == nil && fmt.Sprint(got) != all("wrong") && fmt.Sprint(got) != all("right") {
+					t.Errorf("a client in %s reads %v", region, got)
+					return
+				} else if found, err := w.do(region, "EXISTS", sample[1]).Int(); err == nil && found == 0 {
+					t.Errorf("a client in %s misses a key", region)
+					return
+				}
+			}
+		})
+	}
+	w.expectTool(true, "Restored 24000 keys", restore...)
+
+	// A restore is killed after its first steps.
+	w.surely(usWest, "HS.LOAD", "ann", 7, 0, "fence", "*")
+	w.surely(usWest, "HS.LOAD", "ann", 7, 0, "clear", "*")
+	w.awaitText("being restored", func() string { return fmt.Sprint(w.do(usEast, "SET", sample[1], "lost").Err()) })
+	w.expectTool(false, "has not finished", append(restore, "--match", "*1")...)
+	w.expectTool(true, "Restored 24000 keys", restore...)
+	if got := w.strongly(usEast, "{ann}", sample); got != "["+all("right")+"]" {
+		t.Errorf("the restored user reads %s", got)
+	}
+}
