@@ -78,3 +78,12 @@ func TestNoPayloadIsDumpedThatCrashesAServer(t *testing.T) {
 	h.check("XADD {p}mail 1 body "+strings.Repeat("x", 16378), "$3 1-0")
 	h.check("DUMP {p}mail", "-ERR the stream has a field or value of 16378…")
 }
+
+func TestAStreamOf90000EntriesIsRestored(t *testing.T) {
+	const entries = 90_000
+	s := &rdb.StreamValue{LastID: rdb.ID{Millis: entries}, EntriesAdded: entries}
+	for i := range uint64(entries) {
+		s.Entries = append(s.Entries, rdb.StreamEntry{ID: rdb.ID{Millis: i + 1}, Fields: [][]byte{{'f'}, {'v'}}})
+	}
+	newHome(t).expect(restoring("{p}s", "0", rdb.AppendPayload(nil, &rdb.Value{Type: rdb.Stream, Stream: s}), ""), "+OK")
+}

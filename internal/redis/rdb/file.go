@@ -106,7 +106,11 @@ func (f *File) Each(visit func(*Item) error) error {
 		item.Key, d.room, d.lacks = d.text(), AnySize, ""
 		item.Value = d.value(op)
 		if item.Lacks, item.Offset = d.lacks, f.Size()-int64(d.left()); d.err != nil {
-			return fmt.Errorf("the key %.100q, before byte %d, cannot be read: %w", item.Key, headerBytes+item.Offset, d.err)
+			var advice string
+			if errors.As(d.err, new(UnsupportedError)) {
+				advice = "; its end cannot be found, so load the file into a server, and import from that"
+			}
+			return fmt.Errorf("the key %.100q, before byte %d, cannot be read: %w%s", item.Key, headerBytes+item.Offset, d.err, advice)
 		}
 		next := &Item{Database: item.Database}
 		if item.Lacks != "" || !item.empty() { // old releases could save an empty collection, and later ones skip it

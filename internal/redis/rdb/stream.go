@@ -78,6 +78,7 @@ func (d *decoder) streamNode(s *StreamValue, base ID, items [][]byte) {
 		if take(1); flags&entryDeleted == 0 {
 			d.require(len(e.Fields) > 0 && (len(s.Entries) == 0 || s.Entries[len(s.Entries)-1].ID.Compare(e.ID) < 0))
 			s.Entries = append(s.Entries, e)
+			d.room += 2 * itemBytes // an entry takes less than was spent on its four numbers
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -60,7 +61,7 @@ func (p *pass) compare(catchUp func() ([]*load.Part, error)) error {
 			return err
 		}
 		reaps := !slices.ContainsFunc(slices.Concat(before, after), func(part *load.Part) bool { return !part.Reaps })
-		if err := p.judge(c, counts[p.Database], reaps); err == nil {
+		if err := cmp.Or(p.requireNoDifference(c), p.requireCount(c, counts[p.Database], reaps)); err == nil {
 			return p.allowLeftOut(counts)
 		} else if last {
 			return err
@@ -69,18 +70,25 @@ func (p *pass) compare(catchUp func() ([]*load.Part, error)) error {
 	return err
 }
 
-func (j *job) judge(c *comparison, stated load.Count, reaps bool) error {
-	advice := "--follow keeps up with a source that is in use"
+func (j *job) advice() string {
 	if j.CutOver != nil {
-		advice = "stop all writes to both before the cut-over"
+		return "stop all writes to both before the cut-over"
 	}
+	return "--follow keeps up with a source that is in use"
+}
+
+func (j *job) requireNoDifference(c *comparison) error {
 	if n := c.differing.count(); n > 0 {
 		c.differing.print(j.Out, "These differed, and were copied again:")
-		return errors.New("the cluster differed from the source in " + progress.Keys(n) + ", so one of them is being written to; " + advice)
+		return errors.New("the cluster differed from the source in " + progress.Keys(n) + ", so one of them is being written to; " + j.advice())
 	}
+	return nil
+}
+
+func (j *job) requireCount(c *comparison, stated load.Count, reaps bool) error {
 	if lasting, expiring := c.lasting.size(), c.expiring.size(); lasting != stated.Keys-stated.Expiring || reaps && expiring < stated.Expiring {
 		return fmt.Errorf("the source counts %s, of which %d expire, but the import found %d, of which %d do. Either it hides some, or it is being written to; %s",
-			progress.Keys(stated.Keys), stated.Expiring, lasting+expiring, expiring, advice)
+			progress.Keys(stated.Keys), stated.Expiring, lasting+expiring, expiring, j.advice())
 	}
 	return nil
 }

@@ -21,9 +21,12 @@ func (p *pass) copy(ctx context.Context) (err error) {
 		return p.mirror(ctx, readings)
 	})
 	defer func() {
+		// No write may be on its way in the next pass, or after the verdict.
 		if errors.As(err, new(disturbance)) {
 			p.changed.Store(true)
-			_ = p.crew.drain() // so that no write of this pass is on its way in the next
+			_ = p.crew.drain()
+		} else if err == nil && p.crew.drain() == nil {
+			err = p.requireNoDifference(p.comparison.Load())
 		}
 		err = cmp.Or(context.Cause(p.crew.ctx), err)
 		p.crew.stop()

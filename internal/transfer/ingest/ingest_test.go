@@ -108,3 +108,26 @@ func TestALinkEndsThoughNobodyTakesItsReplies(t *testing.T) {
 		}
 	})
 }
+
+func TestALedgerDoesNotGrowWithEveryChange(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "state")
+	l, err := openLedger(path, "job")
+	if err != nil {
+		t.Fatal(err)
+	}
+	l.notePartition([]byte("{p}"))
+	for i := range uint64(2 * spareRecords) {
+		l.set([]byte("hot"), claim{i, 1 << 40})
+	}
+	err = l.flush()
+	l.set([]byte("late"), claim{7, 7})
+	if _, second := openLedger(path, "job"); err != nil || second == nil || l.flush() != nil || l.close() != nil {
+		t.Fatalf("it gets %v, and a second import at once %v", err, second)
+	}
+	if l, err = openLedger(path, "job"); err != nil {
+		t.Fatal(err)
+	}
+	if l.records != 3 || !l.visit([]byte("hot")).covers(2*spareRecords-1) || !l.visit([]byte("late")).covers(7) || !l.hasPartition([]byte("p")) || l.close() != nil {
+		t.Errorf("its %d records give %v and %v", l.records, l.keys, l.notes)
+	}
+}

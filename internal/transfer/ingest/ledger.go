@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 
@@ -16,16 +17,13 @@ import (
 	"github.com/homestead-db/homestead/internal/base/partition"
 )
 
-// A claim has the digests that a key may have, if the import was the last to write it. They differ while a write is on its way.
+// A claim has the marks that a key may have, if the import was the last to write it. They differ while a write is on its way.
 type claim struct{ before, after uint64 }
-
-// halfWritten is the claim to a key of which the import has written the first piece, and perhaps not the last.
-var halfWritten = claim{0, 1}
 
 func (c claim) made() bool { return c != claim{} }
 
-func (c claim) covers(digest uint64) bool {
-	return c == halfWritten || c.made() && (digest == c.before || digest == c.after)
+func (c claim) covers(marks ...uint64) bool {
+	return c.made() && (slices.Contains(marks, c.before) || slices.Contains(marks, c.after))
 }
 
 // A ledger knows what the import has written, and so may replace or delete. Its file has a line that names the job,
@@ -41,6 +39,7 @@ type ledger struct {
 	mu        sync.Mutex
 	file      *os.File // nil until the first flush, so an import that is refused leaves none
 	unflushed []byte
+	records   int                // in the file, and on their way there
 	keys      map[uint64]holding // by hash
 	// notes has the hashes of the source's ids, and of the partitions that the import has keys in.
 	notes map[uint64]struct{}
@@ -52,6 +51,9 @@ type holding struct {
 	claim
 	walk uint32 // the last that came to the key
 }
+
+// spareRecords keep a small file from being compacted often.
+const spareRecords = 100_000
 
 const ledgerPrefix = "homestead import 2 "
 
@@ -110,7 +112,7 @@ func (l *ledger) read() error {
 }
 
 func (l *ledger) apply(kind byte, hash uint64, c claim) {
-	switch {
+	switch l.records++; {
 	case kind == keyRecord && c.made():
 		l.keys[hash] = holding{c, l.walk}
 	case kind == keyRecord:
@@ -124,10 +126,15 @@ func (l *ledger) apply(kind byte, hash uint64, c claim) {
 
 func (l *ledger) record(kind byte, hash uint64, c claim) {
 	l.apply(kind, hash, c)
-	l.unflushed = append(l.unflushed, kind)
+	l.unflushed = appendRecord(l.unflushed, kind, hash, c)
+}
+
+func appendRecord(b []byte, kind byte, hash uint64, c claim) []byte {
+	b = append(b, kind)
 	for _, word := range [...]uint64{hash, c.before, c.after} {
-		l.unflushed = binary.LittleEndian.AppendUint64(l.unflushed, word)
+		b = binary.LittleEndian.AppendUint64(b, word)
 	}
+	return b
 }
 
 // flush writes the records so far.
@@ -143,8 +150,35 @@ func (l *ledger) flush() error {
 		}
 	}
 	n, err := l.file.Write(l.unflushed)
-	l.unflushed = slices.Delete(l.unflushed, 0, n)
+	if l.unflushed = slices.Delete(l.unflushed, 0, n); err == nil && !l.finished && l.records > 3*(len(l.keys)+len(l.notes))+spareRecords {
+		return l.compact()
+	}
 	return err
+}
+
+// compact replaces the file with one that has no outdated record, of which following makes ever more.
+func (l *ledger) compact() error {
+	file, err := os.CreateTemp(filepath.Dir(l.path), filepath.Base(l.path)+".*")
+	if err != nil {
+		return err
+	}
+	content := []byte(l.job)
+	for hash, h := range l.keys {
+		content = appendRecord(content, keyRecord, hash, h.claim)
+	}
+	for hash := range l.notes {
+		content = appendRecord(content, noteRecord, hash, claim{})
+	}
+	_, err = file.Write(content)
+	if err = errors.Join(err, file.Sync(), unix.Flock(int(file.Fd()), unix.LOCK_EX)); err == nil {
+		err = os.Rename(file.Name(), l.path)
+	}
+	if err != nil {
+		return errors.Join(err, file.Close(), os.Remove(file.Name()))
+	}
+	old := l.file
+	l.file, l.records = file, len(l.keys)+len(l.notes)
+	return old.Close()
 }
 
 // finish gives up the keys for good.
@@ -153,7 +187,11 @@ func (l *ledger) finish() error {
 	if err := l.flush(); err != nil {
 		return err
 	}
-	return l.file.Sync()
+	folder, err := os.Open(filepath.Dir(l.path))
+	if err != nil {
+		return err
+	}
+	return errors.Join(l.file.Sync(), folder.Sync(), folder.Close())
 }
 
 func (l *ledger) close() error {

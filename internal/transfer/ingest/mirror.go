@@ -130,7 +130,7 @@ func (p *pass) plan(ctx context.Context, tasks []*task) (open []*task, err error
 	items, err := p.Cluster.Read(ctx, names)
 	for i := 0; i < len(tasks) && err == nil; i++ {
 		t, got, obstacle := tasks[i], items[i], ""
-		own := !got.Exists() || got.Lacks == "" && t.claim.covers(got.Digest())
+		own := !got.Exists() || got.Lacks == "" && t.claim.covers(load.Marks(&got.Entry))
 		switch {
 		case !own && t.want.Type == 0 && p.Replace: // which allows overwriting, and not deleting
 		case got.Lacks != "":
@@ -214,37 +214,27 @@ func (p *pass) apply(ctx context.Context, tasks []*task) (refused []*task, err e
 	}
 	changes := make([]*load.Change, len(tasks))
 	for i, t := range tasks {
-		p.ledger.set(t.want.Key, claim{t.change.From.Digest(), load.Head(t.want).Digest()})
-		if changes[i] = &t.change; p.Replace && t.want.Type != 0 {
-			t.change.From = nil
-		}
+		changes[i], t.change.Force = &t.change, p.Replace && t.want.Type != 0
 	}
-	record := func() error {
-		for _, t := range tasks {
-			if t.change.Done {
-				p.settle(t.want)
-			} else if t.change.Begun {
-				p.ledger.set(t.want.Key, halfWritten)
-			} else {
-				p.ledger.set(t.want.Key, t.claim)
-			}
+	err = p.Cluster.Write(ctx, changes, func(changes []*load.Change) error {
+		for _, c := range changes {
+			p.ledger.set(c.To.Key, claim{c.Before, c.After})
 		}
 		return p.ledger.flush()
-	}
-	if err := p.ledger.flush(); err != nil || len(tasks) == 0 {
-		return nil, err
-	}
-	if err := p.Cluster.Write(ctx, changes, record); err != nil {
+	})
+	if err != nil || len(tasks) == 0 {
 		return nil, err
 	}
 	for _, t := range tasks {
-		if t.change.Begun { // If it is not done too, what is there will count as altered.
+		if t.change.Done {
 			p.settle(t.want)
 			p.written.Add(1)
+			continue
+		} else if t.change.Begun {
+			t.claim = claim{t.change.Before, t.change.Before}
 		}
-		if !t.change.Done {
-			t.claim, refused = p.ledger.visit(t.want.Key), append(refused, t)
-		}
+		p.ledger.set(t.want.Key, t.claim)
+		refused = append(refused, t)
 	}
 	return refused, p.ledger.flush()
 }

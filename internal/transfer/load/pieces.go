@@ -64,8 +64,8 @@ func sizeOfCommand(c Command) (bytes int) {
 // whole reports whether one RESTORE will do for a value.
 func whole(v *rdb.Value) bool { return v.Type == rdb.String || Size(v) <= pieceBytes && v.Portable() }
 
-// Head returns what a key is after the first of an entry's pieces. For most that is the entry itself.
-func Head(e *rdb.Entry) *rdb.Entry {
+// head returns what a key is after the first of an entry's pieces. For most that is the entry itself.
+func head(e *rdb.Entry) *rdb.Entry {
 	if whole(&e.Value) {
 		return e
 	}
@@ -82,14 +82,14 @@ func Head(e *rdb.Entry) *rdb.Entry {
 // Pieces returns the commands that replace a key with an entry, in Homestead or in Valkey. Each piece is small enough
 // for one transaction. Most keys have one piece, of one command.
 func Pieces(e *rdb.Entry) [][]Command {
-	head := Head(e)
-	pieces := [][]Command{{{"RESTORE", e.Key, head.ExpiresAt, rdb.AppendPayload(nil, &head.Value), "REPLACE", "ABSTTL"}}}
-	if head == e {
+	first := head(e)
+	pieces := [][]Command{{{"RESTORE", e.Key, first.ExpiresAt, rdb.AppendPayload(nil, &first.Value), "REPLACE", "ABSTTL"}}}
+	if first == e {
 		return pieces
 	} else if e.Type == rdb.Stream {
 		pieces = slices.AppendSeq(pieces, runs(streamCommands(e.Key, e.Stream), sizeOfCommand))
 	}
-	for members := range runs(e.Members[len(head.Members):], sizeOfMember) {
+	for members := range runs(e.Members[len(first.Members):], sizeOfMember) {
 		pieces = append(pieces, []Command{addMembers(e, members)})
 	}
 	if e.ExpiresAt != 0 { // last, or the key could expire halfway, and the rest of it stay for good

@@ -49,10 +49,14 @@ func (s *Server) Read(ctx context.Context, keys [][]byte) ([]*Item, error) {
 	items, ended := make([]*Item, len(answers)), clock.Latest()
 	for i := 0; i < len(answers) && err == nil; i++ {
 		item := &Item{Entry: rdb.Entry{Key: keys[i]}}
-		if items[i], err = item, errs[i]; s.IsHomestead() && (tooLarge(err) || err != nil && err.Error() == command.ErrNotPortable.Error()) {
-			err = s.readInPieces(ctx, item)
-		} else if err == nil {
+		switch items[i], err = item, errs[i]; {
+		case err == nil:
 			err = s.fill(item, answers[i][0], answers[i][1])
+		case !s.IsHomestead():
+		case len(item.Key) > command.MaxKeyBytes: // so there is none
+			err = nil
+		case tooLarge(err) || err.Error() == command.ErrNotPortable.Error():
+			err = s.readInPieces(ctx, item)
 		}
 		if err != nil {
 			err = fmt.Errorf("reading %.100q from %s: %w", keys[i], s.Options.Addr, err)

@@ -75,7 +75,7 @@ func (s *Server) survey(ctx context.Context) ([]*Part, error) {
 		return s.primaries(ctx)
 	}
 	p, err := describe(ctx, s.seed, false)
-	if err == nil && p.info["role"] != "master" {
+	if err == nil && p.info["role"] == "slave" {
 		err = s.awaitPrimary(ctx)
 	}
 	return []*Part{p}, err

@@ -4,11 +4,12 @@ import (
 	"context"
 	"crypto/rand"
 	"crypto/sha1"
+	"encoding/binary"
 	"fmt"
-	"slices"
 	"strconv"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/redis/go-redis/v9"
 
 	"github.com/homestead-db/homestead/internal/redis/rdb"
@@ -16,16 +17,52 @@ import (
 
 // A Change replaces a key of a Homestead.
 type Change struct {
-	// From is what Read gave for the key. Its home refuses the change if it has become something else. Nil allows anything.
-	From *Item
+	// From is what Read gave for the key. Without Force, its home refuses the change if it has become something else.
+	From  *Item
+	Force bool
 	// To deletes the key if it has no type.
 	To *rdb.Entry
+	// Before and After are Marks that the key has on either side of the piece under way.
+	Before, After uint64
 	// Begun says that the first piece was written, and Done that all were. A change that
 	// Write leaves undone has met another client's.
 	Begun, Done bool
 
-	pieces [][]Command
-	guard  []Command // of the next piece
+	pieces  [][]Command
+	members int64 // after the piece under way
+}
+
+// Marks returns two hashes of a key. One is of all that it holds. The other is of its size, and tells a key that is half written.
+func Marks(e *rdb.Entry) (whole, partial uint64) {
+	return e.Digest(), sizeMark(e.Type, members(e), e.ExpiresAt)
+}
+
+func sizeMark(t rdb.Type, members, expiresAt int64) uint64 {
+	return xxhash.Sum64(binary.AppendVarint(binary.AppendVarint([]byte{byte(t)}, members), expiresAt))
+}
+
+func members(e *rdb.Entry) int64 {
+	if e.Type == rdb.Stream {
+		return int64(len(e.Stream.Entries))
+	}
+	return int64(len(e.Members))
+}
+
+// growth returns how many members a piece adds, unless it is the first.
+func growth(piece []Command) (members int64) {
+	for _, c := range piece {
+		switch words := int64(len(c) - 2); c[0] {
+		case "RPUSH", "SADD":
+			members += words
+		case "HSET", "ZADD":
+			members += words / 2
+		case "XADD":
+			members++
+		case "XDEL", "XTRIM":
+			members--
+		}
+	}
+	return members
 }
 
 // unchanged is a guard. It takes a command that reads the key, the SHA-1 of its reply, and the key's expiry.
@@ -51,25 +88,22 @@ func requireCount(e *rdb.Entry, members, expiresAt int64) []Command {
 
 func requireStill(item *Item) []Command {
 	switch {
-	case item == nil:
-		return nil
 	case item.Type == 0:
 		return []Command{{"HS.REQUIRE", item.Key, "MISSING"}}
 	case item.payload != nil && (item.Type == rdb.String || Size(&item.Value) <= guardedBytes):
 		return requireReply(item.Key, "DUMP", item.payload, item.ExpiresAt)
 	case item.Type == rdb.String:
 		return requireReply(item.Key, "GET", item.Text, item.ExpiresAt)
-	case item.Type == rdb.Stream:
-		return requireCount(&item.Entry, int64(len(item.Stream.Entries)), item.ExpiresAt)
 	}
-	return requireCount(&item.Entry, int64(len(item.Members)), item.ExpiresAt)
+	return requireCount(&item.Entry, members(&item.Entry), item.ExpiresAt)
 }
 
-// Write makes changes to different keys, each piece exactly once. It calls begun between their first pieces and the rest.
-func (s *Server) Write(ctx context.Context, changes []*Change, begun func() error) error {
+// Write makes changes to different keys, each piece exactly once. Before each round of pieces it calls
+// intend with the changes that have one.
+func (s *Server) Write(ctx context.Context, changes []*Change, intend func([]*Change) error) error {
 	var notBefore int64
 	for _, c := range changes {
-		if c.guard, c.pieces = requireStill(c.From), [][]Command{{{"DEL", c.To.Key}}}; c.To.Type != 0 {
+		if c.pieces = [][]Command{{{"DEL", c.To.Key}}}; c.To.Type != 0 {
 			c.pieces = Pieces(c.To)
 		}
 		if len(c.pieces) > 1 && c.To.Type == rdb.Stream {
@@ -77,41 +111,44 @@ func (s *Server) Write(ctx context.Context, changes []*Change, begun func() erro
 		}
 	}
 	err := Pause(ctx, time.Duration(notBefore-s.Clock().Earliest())*time.Millisecond)
-	if err == nil {
-		changes, err = s.writePieces(ctx, changes)
-	}
-	if err == nil {
-		err = begun()
-	}
 	for err == nil && len(changes) > 0 {
-		changes, err = s.writePieces(ctx, changes)
+		commands := make([]Command, len(changes))
+		for i, c := range changes {
+			commands[i] = Atomically(c.To.Key, []any{"ONCE", rand.Text()[:16]}, c.next()...)
+		}
+		if err = intend(changes); err == nil {
+			changes, err = s.writePieces(ctx, changes, commands)
+		}
 	}
 	return err
 }
 
-// writePieces writes the next one of each change, and returns the changes that go on.
-func (s *Server) writePieces(ctx context.Context, changes []*Change) (open []*Change, err error) {
-	commands, lengths := make([]Command, len(changes)), make([]int, len(changes))
-	for i, c := range changes {
-		steps := slices.Concat(c.guard, c.pieces[0])
-		if c.pieces = c.pieces[1:]; len(c.pieces) > 0 {
-			steps = append(steps, Command{counters[c.To.Type], c.To.Key})
-		}
-		commands[i], lengths[i] = Atomically(c.To.Key, []any{"ONCE", rand.Text()[:16]}, steps...), len(steps)
+// next takes the next piece, and returns it after its guard.
+func (c *Change) next() []Command {
+	var guard []Command
+	piece := c.pieces[0]
+	if c.pieces = c.pieces[1:]; c.Begun {
+		guard = requireCount(c.To, c.members, 0)
+		c.Before, c.members = c.After, c.members+growth(piece)
+	} else if c.Before, c.members = c.From.Digest(), members(head(c.To)); !c.Force {
+		guard = requireStill(c.From)
 	}
+	if c.After = sizeMark(c.To.Type, c.members, 0); len(c.pieces) == 0 {
+		c.After = c.To.Digest()
+	}
+	return append(guard, piece...)
+}
+
+// writePieces runs a command for each change, and returns the changes that go on.
+func (s *Server) writePieces(ctx context.Context, changes []*Change, commands []Command) (open []*Change, err error) {
 	replies, err := s.Run(ctx, commands)
-	for i, reply := range replies {
-		if redis.HasErrorPrefix(reply.Err(), "ABORTED") {
-			continue
-		}
-		c := changes[i]
-		results, err := Results(reply, lengths[i])
-		if err != nil {
-			return nil, fmt.Errorf("writing %.100q: %w", c.To.Key, err)
-		}
-		if c.Begun, c.Done = true, len(c.pieces) == 0; !c.Done {
-			members, _ := results[len(results)-1].(int64)
-			c.guard, open = requireCount(c.To, members, 0), append(open, c)
+	for i := 0; i < len(replies) && err == nil; i++ {
+		if c := changes[i]; replies[i].Err() == nil {
+			if c.Begun, c.Done = true, len(c.pieces) == 0; !c.Done {
+				open = append(open, c)
+			}
+		} else if !redis.HasErrorPrefix(replies[i].Err(), "ABORTED") {
+			err = succeeded(replies[i])
 		}
 	}
 	return open, err
