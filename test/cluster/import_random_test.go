@@ -24,7 +24,7 @@ GETSET %S %m; GETDEL %S; GETEX %S PX %t; GETEX %S PERSIST; APPEND %S %m; SETRANG
 SETBIT %S %n 1; BITFIELD %S INCRBY u8 %n 3; BITOP XOR %S %S %S; PFADD %P %m; PFCOUNT %P; PFMERGE %P %P
 DEL %K; UNLINK %K; PEXPIRE %K %t; PERSIST %K; RENAME %K %K; RENAMENX %K %K; COPY %K %K REPLACE; COPY %K %K DB 1; MOVE %K 1; SORT %L ALPHA STORE %L
 HSET %H %m %n; HSET %H %m %m %m %n; HSETNX %H %m %n; HDEL %H %m; HINCRBY %H %m %n; HINCRBYFLOAT %H %m 1.5; HGETDEL %H FIELDS 1 %m
-HPEXPIRE %H 1 FIELDS 1 %m; HSETEX %H PX %t FIELDS 1 %m %n; HGETEX %H PERSIST FIELDS 1 %m; HPERSIST %H FIELDS 2 %m %m
+HPEXPIRE %H 1 FIELDS 1 %m; HSETEX %H EX 3600 FIELDS 1 %m %n; HGETEX %H PERSIST FIELDS 1 %m; HPERSIST %H FIELDS 2 %m %m
 LPUSH %L %m %m; RPUSH %L %m %n; RPUSHX %L %m; LPOP %L; RPOP %L 2; LSET %L 0 %m; LINSERT %L BEFORE %m %n; LREM %L 1 %m; LTRIM %L 0 %n
 LMOVE %L %L LEFT RIGHT; LMPOP 2 %L %L LEFT; BLPOP %L 0.001; BLMOVE %L %L RIGHT LEFT 0.001
 SADD %E %m %n; SADD %E %n; SREM %E %m; SPOP %E; SMOVE %E %E %m; SUNIONSTORE %E %E %E; SINTERSTORE %E %E %E; SDIFFSTORE %E %E %E
@@ -156,8 +156,13 @@ func TestAnImportFollowsRandomCommands(t *testing.T) {
 			random, prefix := rand.New(rand.NewPCG(seed, 0)), fmt.Sprint("seed", seed, ":")
 			write := func(n int) {
 				for range n {
-					if err := m.source.Do(m.Context(), randomWrite(random, prefix)...).Err(); !errors.As(err, new(redis.Error)) {
+					words := randomWrite(random, prefix)
+					if err := m.source.Do(m.Context(), words...).Err(); !errors.As(err, new(redis.Error)) {
 						m.must(err)
+					}
+					if words[0] == "HPEXPIRE" { // Valkey mishandles a field that is overdue, so wait until it is deleted.
+						time.Sleep(3 * time.Millisecond)
+						m.expiringFields()
 					}
 				}
 			}
@@ -196,6 +201,6 @@ func TestAnImportFollowsRandomCommands(t *testing.T) {
 					m.Fatalf("%s is\n%s, and in the source\n%s", key, got[key], want[key])
 				}
 			}
-		})
+		}, "--hz", "200")
 	}
 }

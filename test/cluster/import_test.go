@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"net"
@@ -174,6 +175,19 @@ func TestAnImportTouchesOnlyItsOwn(t *testing.T) {
 		m.expectAll(usWest, "strong", "theirs", "own:changed", "own:deleted")
 		m.expectHere(1, "SISMEMBER", "own:large", "theirs")
 		m.expectHere(2, "GET", "own:plain")
+	})
+
+	w.runMove("a key that was half written is finished, unless another client has replaced it", func(m *move) {
+		m.script(`for i = 1, 150000 do redis.call('RPUSH', 'half:ours', i) redis.call('RPUSH', 'half:theirs', i) end`)
+		run := m.start("--follow")
+		m.eventually("the first pieces", func() error {
+			return errors.Join(m.do(usWest, "LINDEX", "half:ours", 0).Err(), m.do(usWest, "LINDEX", "half:theirs", 0).Err())
+		})
+		run.kill()
+		m.here("SET", "half:theirs", "theirs")
+		m.start("--skip").expect(true, "but for the 1 key left out")
+		m.expectHere("theirs", "GET", "half:theirs")
+		m.expectHere(150000, "LLEN", "half:ours")
 	})
 
 	w.runMove("a name that it has deleted is free for others", func(m *move) {
@@ -400,9 +414,12 @@ func TestAnImportsVerdictIsTrue(t *testing.T) {
 		m.start().expect(false, "the source counts 2 keys").neverSaid(equals)
 	})
 
-	w.runMove("the source counts keys that have expired", func(m *move) {
+	w.runMove("the source counts a key that has expired, and a hash without fields", func(m *move) {
 		m.there("DEBUG", "SET-ACTIVE-EXPIRE", 0)
 		m.there("SET", "overdue", 1, "PX", 1)
+		m.there("HSETEX", "brief", "PX", 1, "FIELDS", 1, "f", 1)
+		m.awaitText("0", m.source, "HEXISTS", "brief", "f")
+		m.script(`redis.call('COPY', 'brief', 'empty') redis.call('DEL', 'brief')`)
 		m.start().expect(true, equals)
 	}, "--enable-debug-command", "yes")
 
@@ -469,9 +486,12 @@ func TestAnImportDoesNotHang(t *testing.T) {
 	}, "--cluster-enabled", "yes", "--repl-diskless-sync-delay", "0")
 
 	w.runMove("a walk outlasts the source's timeout", func(m *move) {
+		var tracked atomic.Bool
 		m.there("SET", "idle", 1)
 		m.interpose(func(words []string, reply string) string {
-			if words[0] == "scan" {
+			if slices.Contains(words, "tracking") {
+				tracked.Store(true)
+			} else if words[0] == "scan" && tracked.Load() {
 				time.Sleep(2500 * time.Millisecond)
 			}
 			return reply
@@ -499,13 +519,13 @@ func TestAnImportDoesNotHang(t *testing.T) {
 func TestAnImportFinishesWhatPassesItsCheck(t *testing.T) {
 	w := startForImports(t)
 
-	w.runMove("keys are too large for a DUMP from another region", func(m *move) {
+	w.runMove("keys are too large for a DUMP, and have their home in another region", func(m *move) {
 		m.eventually("a pin", func() error { return m.do(usEast, "HS.MOVE", "{wide}", usEast, "PIN").Err() })
 		m.script(`local text = string.rep('x', 190000)
-			for i = 1, 180 do redis.call('RPUSH', '{wide}list', i .. text) redis.call('XADD', '{wide}stream', i, 'f', text) end`)
+			for i = 1, 360 do redis.call('RPUSH', '{wide}list', i .. text) redis.call('XADD', '{wide}stream', i, 'f', text) end`)
 		m.start().expect(true, equals)
-		m.expectHere(180, "LLEN", "{wide}list")
-		m.expectHere(180, "XLEN", "{wide}stream")
+		m.expectHere(360, "LLEN", "{wide}list")
+		m.expectHere(360, "XLEN", "{wide}stream")
 	})
 
 	w.runMove("a stream of Redis 6 has lost a pending entry, and has a delivery from a fast clock", func(m *move) {
@@ -518,6 +538,11 @@ func TestAnImportFinishesWhatPassesItsCheck(t *testing.T) {
 		m.there("RESTORE", "old stream", 0, rdb.AppendPayload(nil, &rdb.Value{Type: rdb.Stream, Stream: s}))
 		m.start().expect(true, equals)
 		m.expectHere("[1 5-1 5-1 [[c 1]]]", "XPENDING", "old stream", "g")
+	})
+
+	w.runMove("a stream has many groups", func(m *move) {
+		m.script(`redis.call('XADD', 'groups', 1, 'f', string.rep('x', 16378)) for i = 1, 25000 do redis.call('XGROUP', 'CREATE', 'groups', i, 0) end`)
+		m.start().expect(true, equals)
 	})
 
 	w.runMove("names are long", func(m *move) {

@@ -3,6 +3,7 @@ package rdb
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
 	"strconv"
 )
@@ -12,6 +13,7 @@ var (
 	ErrFooter    = errors.New("its version or its checksum is wrong")
 	ErrMalformed = errors.New("it is malformed or cut short")
 	ErrTooLarge  = errors.New("it is too large")
+	ErrEmpty     = fmt.Errorf("%w: a collection has no member", ErrMalformed)
 )
 
 // An UnsupportedError names something that a sound value is or has, and that Homestead lacks.

@@ -39,8 +39,10 @@ func ParsePayload(payload []byte, room int64) (Value, error) {
 	if d.lacks != "" {
 		d.fail(d.lacks)
 	}
-	if d.require(d.left() == 0 && !v.empty()); d.err != nil {
+	if d.require(d.left() == 0); d.err != nil {
 		return Value{}, d.err
+	} else if v.empty() {
+		return Value{}, ErrEmpty
 	}
 	return v, nil
 }

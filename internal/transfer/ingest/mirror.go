@@ -77,7 +77,7 @@ func (p *pass) admit(readings []*reading) (tasks []*task) {
 		}
 		t := &task{key: r.Key, want: &rdb.Entry{Key: r.name}, doubt: r.Doubt, claim: p.ledger.visit(r.name)}
 		obstacle := string(r.Lacks)
-		if _, ok := p.Tags.apply(r.Key); r.Lacks == load.Feed { // which the new cluster makes for itself
+		if _, ok := p.Tags.apply(r.Key); r.Lacks == load.Feed || r.Lacks == load.Empty {
 			obstacle = ""
 		} else if r.Exists() && !ok {
 			obstacle = badTag

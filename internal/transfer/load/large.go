@@ -100,11 +100,19 @@ func (r reply) id() (id rdb.ID) {
 }
 
 // do runs some reads at one instant.
-func (r *pieceReader) do(reads ...Command) reply {
+func (r *pieceReader) do(reads ...Command) reply { return r.doAt(strong, reads) }
+
+// doLocally is for reads that cannot be split, as a local one may do far more work. The
+// region's copy has all that the reads before it have seen.
+func (r *pieceReader) doLocally(reads ...Command) reply {
+	return r.doAt([]any{"READ", "bounded"}, reads)
+}
+
+func (r *pieceReader) doAt(level []any, reads []Command) reply {
 	var replies []*redis.Cmd
 	var values []any
 	if r.err == nil {
-		replies, r.err = r.server.Run(r.ctx, []Command{Atomically(r.key, strong, reads...)})
+		replies, r.err = r.server.Run(r.ctx, []Command{Atomically(r.key, level, reads...)})
 	}
 	if r.err == nil {
 		values, r.err = Results(replies[0], len(reads))
@@ -216,7 +224,7 @@ func (r *pieceReader) stream() *rdb.StreamValue {
 		}
 		return more
 	})
-	for _, group := range r.do(Command{"XINFO", "GROUPS", r.key}).at(0).all() {
+	for _, group := range r.doLocally(Command{"XINFO", "GROUPS", r.key}).at(0).all() {
 		g := rdb.Group{Name: group.field("name").bytes(), LastID: group.field("last-delivered-id").id(), EntriesRead: group.field("entries-read").number()}
 		if group.field("consumers").number() > 0 {
 			r.fillGroup(&g)
@@ -229,7 +237,7 @@ func (r *pieceReader) stream() *rdb.StreamValue {
 // fillGroup gets ages from the server, and turns them into dates by the time of the same transaction.
 func (r *pieceReader) fillGroup(g *rdb.Group) {
 	now := Command{"EVAL_RO", "local now = redis.call('TIME') return now[1] * 1000 + math.floor(now[2] / 1000)", 1, r.key}
-	answers := r.do(Command{"XINFO", "CONSUMERS", r.key, g.Name}, now)
+	answers := r.doLocally(Command{"XINFO", "CONSUMERS", r.key, g.Name}, now)
 	for _, found := range answers.at(0).all() {
 		c := rdb.Consumer{Name: found.field("name").bytes(), SeenAt: answers.at(1).number() - found.field("idle").number(), ActiveAt: -1}
 		if inactive := found.field("inactive").number(); inactive >= 0 {

@@ -17,8 +17,13 @@ import (
 // What PTTL and PEXPIRETIME answer for a key without an expiry.
 const neverExpires, missing = -1, -2
 
-// Feed is what a feed's stream lacks. It belongs to its cluster, and cannot be dumped or replaced.
-const Feed rdb.UnsupportedError = "the name of a feed's stream"
+// Keys that lack these have nothing to copy.
+const (
+	// Feed is a stream that belongs to its cluster, and cannot be dumped or replaced.
+	Feed rdb.UnsupportedError = "the name of a feed's stream"
+	// Empty is what Valkey's COPY makes of a hash whose fields have all just expired.
+	Empty rdb.UnsupportedError = "no member"
+)
 
 // strong reads show every confirmed write, and draw no partition's home to the reader's region.
 var strong = []any{"READ", "strong"}
@@ -82,7 +87,9 @@ func (s *Server) fill(item *Item, dump, expiry any) (err error) {
 	}
 	item.payload = []byte(payload)
 	item.Value, err = rdb.ParsePayload(item.payload, rdb.AnySize)
-	if errors.Is(err, rdb.ErrMalformed) {
+	if errors.Is(err, rdb.ErrEmpty) {
+		err = Empty
+	} else if errors.Is(err, rdb.ErrMalformed) {
 		err = rdb.UnsupportedError("a value in a form that this release cannot read")
 	}
 	if errors.As(err, &item.Lacks) {
