@@ -1,6 +1,6 @@
 # A silent bucket could hang a restore or a copy
 
-**Found by** a model, reading the code of backups.
+**Found by** a model, reading the code of backups. Another showed it, with `test/faults/restore/stalled_upload_stops_all_copies.py` and `cut_reply_leaves_a_gap.py`.
 
 **The problem and its cause.** Only some callers set a deadline. A connection that stalled in the middle of an object, or a shared folder whose server was away, held the others for ever. A connection that broke there was taken for an object that is cut short, and so for damage.
 

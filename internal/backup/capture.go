@@ -31,7 +31,7 @@ func Capture(ctx context.Context, cluster *pull.Cluster, names [][]byte, scratch
 	if err != nil {
 		return nil, nil, err
 	}
-	o := Options{Reader: "capture " + rand.Text(), Every: time.Duration(archive.Forever), Parallel: DefaultParallel, Log: log, label: "Reading"}
+	o := Options{Reader: "capture " + rand.Text(), Every: time.Duration(archive.Forever), Parallel: DefaultParallel, Log: log, capturing: true}
 	if len(names) > 0 {
 		wanted := map[string]bool{}
 		for _, name := range names {

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -25,29 +26,74 @@ func must[T any](value T, err error) T {
 	return value
 }
 
+const copyEvery = 100 * time.Second
+
 func pass(d time.Duration) {
 	time.Sleep(d)
 	synctest.Wait()
 }
 
-// startAgents runs all six until the test ends.
-func startAgents(t *testing.T, s *mockShard, region string) bucket.Folder {
-	folder := bucket.Folder(t.TempDir())
+// startAgents runs all six until the test ends. One may have a folder of its own.
+func startAgents(t *testing.T, s *mockShard, region string, stray topology.NodeID) (folder bucket.Folder, troubles func() string) {
+	folder, own := bucket.Folder(t.TempDir()), bucket.Folder(t.TempDir())
+	var agents []*Agent
 	var running sync.WaitGroup
 	t.Cleanup(running.Wait)
 	for id := topology.NodeID(1); id <= 6; id++ {
 		s.change(func() { s.kept[id] = time.Hour })
-		schedule := Schedule{To: folder, Region: region, Every: time.Hour, Keep: time.Hour, BytesPerSecond: 1 << 20}
+		schedule := Schedule{To: folder, Region: region, Every: copyEvery, Keep: time.Hour, BytesPerSecond: 1 << 20}
+		if id == stray {
+			schedule.To = own
+		}
 		a := NewAgent(schedule, topology.Node{ID: id, Region: topology.Region(id / 4)}, mockHost{s, id}, slog.New(slog.DiscardHandler))
 		running.Go(func() { a.Run(t.Context()) })
+		agents = append(agents, a)
 	}
-	return folder
+	return folder, func() (all string) {
+		for _, a := range agents {
+			all += a.Trouble()
+		}
+		return all
+	}
+}
+
+func ageOf(t *testing.T, b bucket.Bucket) time.Duration {
+	return time.Since(must(must(archive.Open(t.Context(), b, nil)).Catalog(t.Context())).Latest().Time())
+}
+
+func TestANodeWithoutTheSharedFolderLeavesTheWorkToOthers(t *testing.T) {
+	withMockShard(t, func(t *testing.T, s *mockShard) {
+		folder, troubles := startAgents(t, s, "a", 3)
+		pass(10 * time.Second)
+		s.change(func() { s.dead[2] = true })
+		if pass(time.Minute); ageOf(t, folder) > 3*time.Second || !strings.Contains(troubles(), errNotShared.Error()) {
+			t.Errorf("the backup is %v old, and the troubles are %q", ageOf(t, folder), troubles())
+		}
+		for _, down := range []bool{true, false} {
+			s.change(func() { s.dead[1], s.dead[4], s.dead[5], s.dead[6] = down, down, down, down })
+			pass(40 * time.Second)
+		}
+		if ageOf(t, folder) > 3*time.Second && troubles() == "" {
+			t.Error("that node has taken the work while it was alone, and nobody says so")
+		}
+	})
+}
+
+func TestChangesAreStoredWhileNoCopyCanBeMade(t *testing.T) {
+	withMockShard(t, func(t *testing.T, s *mockShard) {
+		folder, troubles := startAgents(t, s, "", 0)
+		pass(10 * time.Second)
+		s.change(func() { s.full = true })
+		if pass(copyEvery + time.Minute); ageOf(t, folder) > 10*time.Second || troubles() == "" {
+			t.Errorf("the backup is %v old, and the troubles are %q", ageOf(t, folder), troubles())
+		}
+	})
 }
 
 func TestABackupWithAHoleTakesANewCopy(t *testing.T) {
 	for _, kind := range []string{"log/*", "index", "copy"} {
 		withMockShard(t, func(t *testing.T, s *mockShard) {
-			folder := startAgents(t, s, "")
+			folder, _ := startAgents(t, s, "", 0)
 			pass(20 * time.Second)
 			must(0, os.Remove(must(filepath.Glob(filepath.Join(string(folder), "shards/*/*", kind)))[0]))
 			pass(20 * time.Second)
@@ -64,7 +110,7 @@ func TestABackupWithAHoleTakesANewCopy(t *testing.T) {
 
 func TestTheWorkReturnsToItsRegion(t *testing.T) {
 	withMockShard(t, func(t *testing.T, s *mockShard) {
-		startAgents(t, s, "b")
+		startAgents(t, s, "b", 0)
 		for _, down := range []bool{false, true, false} {
 			s.change(func() { s.dead[4], s.dead[5], s.dead[6] = down, down, down })
 			pass(30 * time.Second)

@@ -13,6 +13,9 @@ import (
 // cleanupTime is allowed for removing an unfinished copy. Pruning removes what is left.
 const cleanupTime = 5 * time.Second
 
+// copyRetryTime passes before a copy that has failed is tried again, perhaps by another replica.
+const copyRetryTime = 15 * time.Second
+
 // A new generation's log is followed from the moment of its snapshot, beside the old one's.
 // So the archive stays up to date during a copy, and the cluster need not keep its log for that long.
 
@@ -28,6 +31,22 @@ type copying struct {
 func (f *follower) copyDue() bool {
 	t := f.current
 	return t == nil || time.Duration(t.read.Date-t.From) >= f.every
+}
+
+// tryCopy is stepCopy, but a failure ends the run only after a while. So the changes are stored, even if no copy can be made.
+func (f *follower) tryCopy(ctx context.Context) (wait time.Duration, err error) {
+	if f.copyFailure == nil {
+		t := f.current
+		if wait, err = f.stepCopy(ctx); err == nil || t == nil || t != f.current {
+			return wait, err
+		}
+		f.abandonCopy(ctx)
+		f.copyFailure, f.giveUpAt = err, time.Now().Add(copyRetryTime)
+	}
+	if f.copyFailed(f.copyFailure); f.current == nil || time.Now().After(f.giveUpAt) {
+		return 0, f.copyFailure
+	}
+	return pollInterval, nil
 }
 
 func (f *follower) stepCopy(ctx context.Context) (wait time.Duration, err error) {

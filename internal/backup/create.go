@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -48,8 +47,9 @@ type Options struct {
 	Follow bool
 	Keep   time.Duration
 	// Log is told of progress and of trouble.
-	Log   io.Writer
-	label string
+	Log io.Writer
+	// capturing says that the archive is a temporary one, which no later run goes on with.
+	capturing bool
 }
 
 // Create brings an archive up to date with a cluster. It returns a date, later than the cluster's
@@ -58,9 +58,13 @@ func Create(ctx context.Context, cluster *pull.Cluster, a *archive.Archive, o Op
 	if len(o.Shards) == 0 {
 		o.Shards = a.AllShards()
 	}
+	label, holdTime := "backing up", resumeTime
+	if o.capturing {
+		label, holdTime = "Reading", patience
+	}
 	running, stop := context.WithCancel(ctx)
 	defer stop()
-	c := &creation{Options: o, cluster: cluster, began: cluster.Began, stop: stop, pruner: newPruner(o.Every, o.Keep), meter: progress.New(o.Log, cmp.Or(o.label, "backing up"), progress.Bytes, 0)}
+	c := &creation{Options: o, cluster: cluster, began: cluster.Began, stop: stop, pruner: newPruner(o.Every, o.Keep), meter: progress.New(o.Log, label, progress.Bytes, 0)}
 	defer c.meter.Stop()
 	group, running := errgroup.WithContext(running)
 	turns := make(chan struct{}, max(o.Parallel, 1))
@@ -70,7 +74,7 @@ func Create(ctx context.Context, cluster *pull.Cluster, a *archive.Archive, o Op
 	for _, s := range c.shards {
 		f := &follower{
 			archive: a, source: cluster.Shard(s.number), every: o.Every, wanted: o.Wanted, turns: turns, observer: s,
-			hold: stream.Hold{Reader: o.Reader, For: resumeTime},
+			hold: stream.Hold{Reader: o.Reader, For: holdTime},
 		}
 		group.Go(func() error { return s.supervise(running, f) })
 	}
@@ -145,7 +149,7 @@ func (s *shardCreation) end(ctx context.Context, f *follower, reached bool) (err
 	if reached {
 		err = s.reported.StoreReceipt(ctx)
 	}
-	if f.hold.Complete = 0; reached && !s.Follow {
+	if f.hold.Complete = 0; reached && !s.Follow || s.capturing {
 		f.hold = stream.Hold{Reader: f.hold.Reader}
 	}
 	ctx, cancel := context.WithTimeout(ctx, cleanupTime)
@@ -241,5 +245,7 @@ func (s *shardCreation) damaged(cause error) {
 	s.mu.Unlock()
 	s.report(fmt.Errorf("%w, so it is copied again", cause))
 }
+
+func (s *shardCreation) copyFailed(error) {}
 
 func (s *shardCreation) renewing(context.Context) error { return nil }

@@ -49,6 +49,9 @@ type follower struct {
 	copying       *copying
 	checking      *checking
 	keptAt        time.Time
+	// copyFailure will end the run at giveUpAt.
+	copyFailure error
+	giveUpAt    time.Time
 }
 
 // An observer is whoever runs a follower.
@@ -62,6 +65,8 @@ type observer interface {
 	stored(g *archive.Generation)
 	// damaged is told why a new copy is made before its time.
 	damaged(cause error)
+	// copyFailed is told of that at once, though the log is followed for a while yet.
+	copyFailed(cause error)
 	// gap and renewing may end the run with an error: as the log can no longer be continued, and before each hold.
 	gap(ctx context.Context, cause error) error
 	renewing(ctx context.Context) error
@@ -102,7 +107,7 @@ func (f *follower) run(ctx context.Context) error {
 }
 
 func (f *follower) resume(ctx context.Context) error {
-	f.current = nil
+	f.current, f.copyFailure = nil, nil
 	if err := f.archive.Renew(ctx, f.origin(ctx, 0)); err != nil {
 		return err
 	}
@@ -129,7 +134,7 @@ func (f *follower) step(ctx context.Context) (wait time.Duration, err error) {
 	}
 	if err == nil {
 		var sooner time.Duration
-		sooner, err = f.stepCopy(ctx)
+		sooner, err = f.tryCopy(ctx)
 		wait = min(wait, sooner)
 	}
 	if err == nil && time.Since(f.keptAt) >= keepInterval {

@@ -27,12 +27,12 @@ type mockShard struct {
 	hold  stream.Held
 	at    time.Time
 	// These are by node.
-	kept      map[topology.NodeID]time.Duration
-	dead      map[topology.NodeID]bool
-	snapshots map[topology.NodeID]int
-	readAt    map[topology.NodeID]time.Time
-	outage    bool
-	leader    topology.NodeID
+	kept         map[topology.NodeID]time.Duration
+	dead         map[topology.NodeID]bool
+	snapshots    map[topology.NodeID]int
+	readAt       map[topology.NodeID]time.Time
+	outage, full bool
+	leader       topology.NodeID
 }
 
 const mockLeader = 1
@@ -61,6 +61,9 @@ func (h mockHost) Ask(_ context.Context, r *stream.Request) (*stream.Response, e
 	response, last := &stream.Response{Leads: h.id == h.leader, Date: stream.DateOf(time.Now())}, lane.Position(time.Since(h.began)/time.Second)
 	switch response.Cursor[0].Position = last; r.Op {
 	case stream.Open:
+		if h.full {
+			return &stream.Response{Failure: stream.Unavailable, Cause: "the disk is full"}, nil
+		}
 		h.snapshots[h.id]++
 	case stream.Keep:
 		h.hold, h.at = stream.Held{Hold: r.Hold, Via: h.id}, time.Now()

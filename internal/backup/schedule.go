@@ -22,7 +22,7 @@ import (
 // followers do no harm, so this needs no consensus: the one that is behind gives way.
 
 const (
-	scheduledReader = ReaderPrefix
+	scheduledReader = stream.ScheduledReader
 	// silenceTime without a hold means that a shard has no follower. Each rank waits rankTime longer.
 	silenceTime = 3 * time.Second
 	rankTime    = 250 * time.Millisecond
@@ -137,6 +137,11 @@ type standby struct {
 	// metGap says that its log did not reach back to the archive, and that no other replica has gone on since.
 	metGap    bool
 	witnessAt time.Time
+	// reported is the latest date that a follower is known to have reached, and witnessed the last one that was looked for.
+	reported  stream.Date
+	witnessed topology.NodeID
+	// missed says that it has not found the backup at that date, and that no other replica has gone on since.
+	missed, failsToCopy bool
 }
 
 func (a *Agent) newStandby(number topology.Shard) *standby {
@@ -175,11 +180,11 @@ func (s *standby) other(r *stream.Response) (h stream.Held, found bool) {
 
 func (s *standby) run(ctx context.Context) {
 	var restUntil, backoffUntil time.Time
-	quietSince, latest, backoff := time.Now(), stream.Date(0), restTime
+	quietSince, backoff := time.Now(), restTime
 	work := func(takesBack bool) {
 		began := time.Now()
 		if err := s.follow(ctx, takesBack); !errors.Is(err, errGivesWay) && ctx.Err() == nil {
-			s.witnessAt, restUntil, latest = time.Time{}, time.Now().Add(restTime), max(latest, s.complete)
+			s.witnessAt, restUntil = time.Time{}, time.Now().Add(restTime)
 			s.note(err)
 		}
 		if time.Since(began) > 2*restTime {
@@ -192,9 +197,9 @@ func (s *standby) run(ctx context.Context) {
 		if err != nil {
 			quietSince = time.Now()
 		} else if h, found := s.other(r); found {
-			if quietSince = time.Now().Add(-h.Age); h.Complete > latest {
-				latest, s.metGap = h.Complete, false
-				if s.witness(ctx); !r.Leads && s.isChosen(s.self.ID) && !s.isChosen(h.Via) && time.Now().After(backoffUntil) {
+			if quietSince = time.Now().Add(-h.Age); h.Complete > s.reported {
+				s.reported, s.metGap, s.missed = h.Complete, false, false
+				if s.witness(ctx, h.Via); !r.Leads && s.isChosen(s.self.ID) && !s.isChosen(h.Via) && time.Now().After(backoffUntil) {
 					work(true)
 				}
 			}
@@ -210,27 +215,41 @@ func (s *standby) run(ctx context.Context) {
 	}
 }
 
-// witness makes sure, now and then, that the node finds the backup that another is writing. A folder
-// that is not shared, or missing keys, would otherwise show only when it had to step in.
-func (s *standby) witness(ctx context.Context) {
-	if time.Now().Before(s.witnessAt) {
+// witness makes sure that the node finds the backup that another is writing: as that one begins, and then now and
+// then. Otherwise nothing would show that either has a folder that is not shared, or that this one lacks the keys.
+func (s *standby) witness(ctx context.Context, follower topology.NodeID) {
+	if follower == s.witnessed && time.Now().Before(s.witnessAt) {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, restTime)
 	defer cancel()
-	a, err := archive.Open(ctx, s.To, s.Key)
-	var g *archive.Generation
-	if err == nil {
-		g, err = a.Newest(ctx, s.source.Number, archive.Forever)
-	}
-	if errors.Is(err, archive.ErrNoBackup) || err == nil && g == nil {
-		err = errNotShared
-	}
+	err := s.findBackup(ctx)
 	if s.note(err); err == nil {
-		s.witnessAt = time.Now().Add(time.Hour)
+		s.witnessed, s.witnessAt = follower, time.Now().Add(longestBackoff)
 	} else {
-		s.witnessAt = time.Now().Add(restTime)
+		s.witnessed, s.witnessAt = follower, time.Now().Add(restTime)
 	}
+}
+
+// findBackup returns errNotShared unless the bucket has about the date that has been reported.
+func (s *standby) findBackup(ctx context.Context) error {
+	if s.reported == 0 {
+		return nil
+	}
+	a, err := archive.Open(ctx, s.To, s.Key)
+	for notAfter := archive.Forever; err == nil; {
+		var g *archive.Generation
+		if g, err = a.Newest(ctx, s.source.Number, notAfter); g == nil {
+			break
+		} else if g.Damage != nil || g.End.Date >= s.reported-tieTime {
+			return nil
+		}
+		notAfter = g.From - 1
+	}
+	if err == nil || errors.Is(err, archive.ErrNoBackup) {
+		return errNotShared
+	}
+	return err
 }
 
 // isChosen reports whether a node has its replica in the region that is to do the work.
@@ -257,7 +276,8 @@ func (s *standby) rank() time.Duration {
 	return time.Duration((int(s.self.Region)-first+len(regions))%len(regions)*topology.CellSize + (member+shard/len(regions))%topology.CellSize)
 }
 
-// follow does the work, until it fails or gives way. A replica that takes the work back sends
+// follow does the work, until it fails or gives way. One that does not find the backup leaves the others
+// a turn before it begins anew, as they may. A replica that takes the work back sends
 // no hold before it has stored something, so one that cannot do so never disturbs the other.
 func (s *standby) follow(ctx context.Context, takesBack bool) error {
 	ctx, cancel := context.WithCancel(ctx)
@@ -266,11 +286,17 @@ func (s *standby) follow(ctx context.Context, takesBack bool) error {
 	defer cancel()
 	opening, opened := context.WithTimeout(ctx, restTime)
 	defer opened()
+	if err := s.findBackup(opening); errors.Is(err, errNotShared) && !s.missed {
+		s.missed = true
+		return err
+	} else if err != nil && !errors.Is(err, errNotShared) {
+		return err
+	}
 	a, err := archive.Create(opening, s.To, s.Key, s.host.Origin())
 	if err != nil {
 		return err
 	}
-	s.complete = 0
+	s.complete, s.failsToCopy = 0, false
 	pruning.Go(func() {
 		s.pruner.run(ctx, a, s.source.Number, func(err error) { s.logger.Warn("cannot prune the backup", "error", err) })
 	})
@@ -286,6 +312,11 @@ func (s *standby) copied(int, float64) {}
 
 func (s *standby) origin(context.Context, int) archive.Origin { return s.host.Origin() }
 
+func (s *standby) copyFailed(cause error) {
+	s.failsToCopy = true
+	s.note(cause)
+}
+
 func (s *standby) damaged(cause error) {
 	s.complete = 0
 	s.note(fmt.Errorf("shard %d is being copied again, as %w", s.source.Number, cause))
@@ -293,10 +324,11 @@ func (s *standby) damaged(cause error) {
 
 func (s *standby) stored(g *archive.Generation) {
 	if s.complete != 0 && g.End.Date > s.complete {
-		s.metGap = false
-		s.note(nil)
+		if s.metGap, s.missed = false, false; !s.failsToCopy {
+			s.note(nil)
+		}
 	}
-	s.complete = g.End.Date
+	s.complete, s.reported = g.End.Date, max(s.reported, g.End.Date)
 }
 
 // gap leaves the shard to the others, whose logs may be longer: once, and for as long as one of them can read on.

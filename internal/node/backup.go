@@ -120,7 +120,10 @@ func (s streams) serve(ctx context.Context, founding, request []byte) ([]byte, e
 // layout carries out HS.ADMIN REPLICAS.
 func (s streams) layout() ([]byte, error) {
 	cluster := s.config.Cluster
-	l := pull.Layout{Origin: s.Origin(), Date: backend(s).Time(), Replicas: make([][]int, cluster.Shards)}
+	l := pull.Layout{Origin: s.Origin(), Date: time.Now(), Undated: true, Replicas: make([][]int, cluster.Shards)}
+	if date, known := s.host.Clock().Date(backend(s).Now()); known {
+		l.Date, l.Undated = time.Unix(0, int64(date.Latest)), false
+	}
 	indexes := map[topology.NodeID]int{}
 	for _, region := range cluster.ByDistance(s.self.Region) {
 		if !s.host.Directory().Membership().Holders().Has(region) {

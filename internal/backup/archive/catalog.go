@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -11,6 +12,8 @@ import (
 
 // A Span is the dates from one to another, with both.
 type Span struct{ From, To stream.Date }
+
+func (s Span) compare(other Span) int { return cmp.Compare(s.From, other.From) }
 
 // A Catalog has each shard's finished generations, from the oldest.
 type Catalog [][]*Generation
@@ -61,14 +64,15 @@ func finished(all []*Generation) []*Generation {
 func (c Catalog) Spans() []Span {
 	common := []Span{{0, Forever}}
 	for _, generations := range c {
-		var own, both []Span
+		var all, own, both []Span
 		for _, g := range generations {
-			if !g.Covers(g.From) {
-				continue
-			} else if n := len(own); n > 0 && g.From <= own[n-1].To {
-				own[n-1].To = max(own[n-1].To, g.End.Date)
+			all = append(all, g.spans()...)
+		}
+		for _, s := range slices.SortedFunc(slices.Values(all), Span.compare) {
+			if n := len(own); n > 0 && s.From <= own[n-1].To {
+				own[n-1].To = max(own[n-1].To, s.To)
 			} else {
-				own = append(own, Span{g.From, g.End.Date})
+				own = append(own, s)
 			}
 		}
 		for _, a := range common {

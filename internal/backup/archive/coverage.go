@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/homestead-db/homestead/internal/core/lane"
+	"github.com/homestead-db/homestead/internal/core/stream"
 	"github.com/homestead-db/homestead/internal/storage/bucket"
 )
 
@@ -58,6 +60,8 @@ type findings struct {
 	endUnknown bool
 	// unlisted are the segments whose lists of erasures are missing.
 	unlisted []segmentName
+	// undated has the dates around the writes that have none, by their segments' names.
+	undated map[string]Span
 }
 
 // short reports that damage keeps the generation from being read as far as it went.
@@ -141,6 +145,8 @@ func (g *Generation) traceLog(ctx context.Context) error {
 		lacksList(copyName)
 	}
 	var best extent
+	dates := map[lane.Vector]stream.Date{} // of segments' ends
+	g.undated = map[string]Span{}
 	var bestName, afterHole string
 	seen, named := g.Copy.Cursor.Positions(), g.claimed.Cursor.Positions()
 	for _, name := range names {
@@ -152,6 +158,9 @@ func (g *Generation) traceLog(ctx context.Context) error {
 		}
 		if e.erases && lacksList(name.name) {
 			g.unlisted = append(g.unlisted, name)
+		}
+		if dates[e.to] = max(dates[e.to], e.date); e.undated.To != 0 {
+			g.undated[name.name] = Span{max(e.undated.From, dates[e.from], g.From), e.undated.To}
 		}
 		if named.Merge(&e.to); !seen.Covers(&e.from) {
 			afterHole = cmp.Or(afterHole, name.name)

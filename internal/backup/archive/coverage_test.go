@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/core/stream"
 	"github.com/homestead-db/homestead/internal/storage/bucket"
 )
@@ -23,7 +24,7 @@ func TestASegmentThatAnEarlierReleaseReplacedIsAHole(t *testing.T) {
 		end := End{Date: date, Cursor: from.Cursor}
 		end.Cursor[e.Lane] = e.Point
 		name := fmt.Sprintf(countsLayout, from.Cursor.Count(), end.Cursor.Count(), int64(date))
-		must(s.archive.save(t.Context(), g.folder+logFolder+name, &segment{[]stream.Entry{e}, end}))
+		must(s.archive.save(t.Context(), g.folder+logFolder+name, &segment{Entries: []stream.Entry{e}, End: end}))
 		return end
 	}
 	first := store(before, before.Date, *s.write(0, "", "SET", "a", 1))
@@ -56,6 +57,28 @@ func TestAReceiptOutlastsASlowWriterAndTheWholeGeneration(t *testing.T) {
 	s.check(os.RemoveAll(filepath.Join(s.dir, g.folder)))
 	if _, err := s.read(Latest); !errors.Is(err, ErrDamaged) {
 		t.Errorf("without its newest generation, the latest moment gives %v", err)
+	}
+}
+
+func TestAWriteWithoutADateIsInNoEarlierMoment(t *testing.T) {
+	for _, format := range []wire.Version{firstFormat, wire.Newest} {
+		s := newShard(t, nil)
+		s.archive = must(Create(t.Context(), bucket.Folder(t.TempDir()), nil, originIn(format)))
+		g := s.copy()
+		s.write(0, "", "SET", "k", "right")
+		if s.flush(g); format > firstFormat { // which also has the moments of an idle spell
+			s.date += 10 * clockAllowance
+			s.flush(g)
+		}
+		before, want := s.date, s.content()
+		s.date += 10 * clockAllowance
+		s.write(0, "", "SET", "k", "mistake").Date = 0
+		s.flush(g)
+		s.expect(before, want)
+		s.expect(Latest, s.content())
+		if _, err := s.read(before + clockAllowance); err == nil || len(must(s.archive.Catalog(t.Context())).Spans()) != 2 {
+			t.Errorf("in format %d, a moment that may be before the write gives %v, or is listed", format, err)
+		}
 	}
 }
 

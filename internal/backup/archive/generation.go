@@ -145,7 +145,7 @@ func (a *Archive) Newest(ctx context.Context, shard topology.Shard, notAfter str
 
 // Covers reports whether a generation that is loaded can be read as of a date.
 func (g *Generation) Covers(date stream.Date) bool {
-	return g.Finished && g.From <= date && date <= g.End.Date
+	return slices.ContainsFunc(g.spans(), func(s Span) bool { return s.From <= date && date <= s.To })
 }
 
 // StoreReceipt records that a finished generation has reached its End. No other writer replaces that, as one may the head.

@@ -18,7 +18,7 @@ func (g *Generation) Append(ctx context.Context, entries []stream.Entry, end End
 		if slices.ContainsFunc(entries, func(e stream.Entry) bool { return !store.WellFormed(e.Effects) }) {
 			return 0, errMalformed
 		}
-		s := &segment{entries, end}
+		s := &segment{entries, end, g.End.Date}
 		name := s.name(g.archive.version())
 		if err = new(s.tombstones()).save(ctx, g, name); err == nil {
 			bytes, err = g.archive.save(ctx, g.folder+logFolder+name, s)
@@ -57,6 +57,8 @@ func (g *Generation) replay(ctx context.Context, at stream.Date, advanced func(i
 			e := &s.Entries[j]
 			if e.Position <= seen[e.Lane].Position {
 				continue
+			} else if around, found := g.undated[name.name]; found && e.Date == 0 && len(e.Effects) > 0 {
+				e.Date = around.From + 1
 			}
 			if seen[e.Lane] = e.Point; stopped[e.Lane] || e.Date > at || e.Position > g.End.Cursor[e.Lane].Position || !applied.Covers(e.After) {
 				stopped[e.Lane] = true

@@ -167,14 +167,19 @@ const readingLayout = "%s %x"
 // Fixed returns the moment of one shard as a Reading of it was, which may be of an earlier run.
 func (m *Moment) Fixed(ctx context.Context, shard topology.Shard, reading string) (*Moment, error) {
 	g := &Generation{archive: m.Archive, Shard: shard}
-	var end []byte
-	if _, err := fmt.Sscanf(reading, readingLayout, &g.folder, &end); err != nil || wire.Decode(end, &g.End) != nil {
+	var encoded []byte
+	var end End
+	if _, err := fmt.Sscanf(reading, readingLayout, &g.folder, &encoded); err != nil || wire.Decode(encoded, &end) != nil {
 		return nil, fmt.Errorf("%.64q names no reading of shard %d", reading, shard)
 	}
 	g.From, _ = dateIn(strings.TrimPrefix(g.folder, shardFolder(shard)))
 	fixed := *m
 	fixed.generations = map[topology.Shard]*Generation{shard: g}
-	return &fixed, g.explain(ctx, m.load(ctx, g.folder+copyName, &g.Copy))
+	err := g.Load(ctx)
+	if g.End = end; err == nil {
+		err = m.load(ctx, g.folder+copyName, &g.Copy)
+	}
+	return &fixed, g.explain(ctx, err)
 }
 
 // Cursor returns one from which a shard's stream has every write that the moment lacks, and some that it has.

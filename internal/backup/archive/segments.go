@@ -17,12 +17,16 @@ import (
 type segment struct {
 	Entries []stream.Entry
 	End     End
+	// After is the date that its writer had reached without them, or in format 6 is zero.
+	After stream.Date
 }
 
 func (s *segment) Code(c *wire.Codec) {
 	c.Stamp()
 	wire.Slice(c, &s.Entries, math.MaxInt, (*stream.Entry).Code)
-	(*stream.Watermark)(&s.End).Code(c)
+	if (*stream.Watermark)(&s.End).Code(c); c.Since(receiptsFormat) {
+		wire.Int(c, &s.After)
+	}
 }
 
 func (s *segment) tombstones() (t tombstones) {
@@ -37,10 +41,11 @@ type extent struct {
 	from, to lane.Vector
 	date     stream.Date
 	erases   bool
+	undated  Span
 }
 
 func (s *segment) extent() extent {
-	e := extent{s.End.Cursor.Positions(), s.End.Cursor.Positions(), s.End.Date, len(s.tombstones()) > 0}
+	e := extent{s.End.Cursor.Positions(), s.End.Cursor.Positions(), s.End.Date, len(s.tombstones()) > 0, s.undated()}
 	for i := range s.Entries {
 		entry := &s.Entries[i]
 		e.from[entry.Lane] = min(e.from[entry.Lane], entry.Position-1)
@@ -56,16 +61,17 @@ func count(v lane.Vector) (entries uint64) {
 }
 
 // A segment's name begins with the counts of its two cursors, and its date. So it begins where the copy or a segment
-// with an earlier name ends, whoever wrote that. Then come a hash of its end and its entries' order, and its run in each lane.
+// with an earlier name ends, whoever wrote that. Then come a hash of its ends and its entries' order, and its run in each lane.
 const (
-	countsLayout = "%016x-%016x-%016x"
-	runLayout    = "%x_%x"
-	erasesSuffix = "-erases"
+	countsLayout  = "%016x-%016x-%016x"
+	runLayout     = "%x_%x"
+	erasesSuffix  = "-erases"
+	undatedSuffix = "-undated"
 )
 
 // name settles the segment's content.
 func (s *segment) name(format wire.Version) string {
-	order := firstFormat.Append(nil, &s.End)
+	order := format.Append(nil, &segment{End: s.End, After: s.After})
 	for i := range s.Entries {
 		order = append(order, byte(s.Entries[i].Lane))
 	}
@@ -86,6 +92,9 @@ func (s *segment) name(format wire.Version) string {
 	if e.erases {
 		name += erasesSuffix
 	}
+	if e.undated.To != 0 {
+		name += undatedSuffix
+	}
 	return name
 }
 
@@ -98,7 +107,7 @@ type segmentName struct {
 	date  stream.Date
 }
 
-// extent returns what the name says. One of format 6 does not.
+// extent returns what the name says. One of format 6 does not say it, nor one of a segment that has writes without a date.
 func (s *segmentName) extent() (e extent, known bool) {
 	name, erases := strings.CutSuffix(s.name, erasesSuffix)
 	fields := strings.Split(name, "-")

@@ -23,12 +23,16 @@ import (
 // layoutAge is how long a layout is believed once replicas fail.
 const layoutAge = 5 * time.Second
 
+// datePatience is how long Dial looks for a node that knows the date.
+const datePatience = 20 * time.Second
+
 // A Layout is the reply to HS.ADMIN REPLICAS.
 type Layout struct {
 	archive.Origin
-	// Date is the present one.
-	Date  time.Time `json:"date"`
-	Nodes []Node    `json:"nodes"`
+	// Date is the present one. If Undated, it is only that of the machine's own clock.
+	Date    time.Time `json:"date"`
+	Undated bool      `json:"undated,omitempty"`
+	Nodes   []Node    `json:"nodes"`
 	// Replicas has each shard's nodes, as indexes, from the nearest region to the furthest.
 	Replicas [][]int `json:"replicas"`
 }
@@ -75,16 +79,44 @@ func Dial(ctx context.Context, options redis.Options, bytesPerSecond int64) (*Cl
 	case layout.Format < stream.Since:
 		err = errors.New(`the cluster is still in the previous release's format: see "homestead finish-upgrade"`)
 	default:
-		c.Origin, c.Began, c.layout, c.askedAt = layout.Origin, stream.DateOf(layout.Date), layout, time.Now()
+		c.Origin, c.layout, c.askedAt = layout.Origin, layout, time.Now()
 		for _, n := range layout.Nodes {
 			if !c.Has(n.Region) {
 				c.members = append(c.members, n.Region)
 			}
 		}
-		return c, nil
+		if c.Began, err = c.findDate(ctx, layout); err == nil {
+			return c, nil
+		}
 	}
 	c.Close()
 	return nil, err
+}
+
+// findDate believes no single machine's clock.
+func (c *Cluster) findDate(ctx context.Context, layout *Layout) (stream.Date, error) {
+	ctx, cancel := context.WithTimeoutCause(ctx, datePatience, errors.New(`no node that answers can tell the date: see "homestead status"`))
+	defer cancel()
+	pace := rate.NewLimiter(rate.Every(100*time.Millisecond), 1)
+	for addrs, i := c.someAddrs(), 1; layout.Undated; i++ {
+		if pace.Wait(context.WithoutCancel(ctx)) != nil || ctx.Err() != nil {
+			return 0, context.Cause(ctx)
+		} else if other, err := c.askLayout(ctx, addrs[i%len(addrs)]); err == nil && other.Same(&c.Origin) {
+			layout = other
+		}
+	}
+	return stream.DateOf(layout.Date), nil
+}
+
+// someAddrs returns the one that was given, and a few of each region.
+func (c *Cluster) someAddrs() []string {
+	addrs, taken := []string{c.options.Addr}, map[string]int{}
+	for _, n := range c.current().Nodes {
+		if taken[n.Region]++; taken[n.Region] <= topology.CellSize {
+			addrs = append(addrs, n.Addr)
+		}
+	}
+	return addrs
 }
 
 // Close closes the connections.
@@ -152,13 +184,7 @@ func (c *Cluster) Describe(ctx context.Context, regions int) archive.Origin {
 // askAround passes over a process that lists fewer than so many regions, as a gateway may.
 func (c *Cluster) askAround(ctx context.Context, regions int) {
 	defer func() { c.askedAt = time.Now() }()
-	addrs, asked := []string{c.options.Addr}, map[string]int{}
-	for _, n := range c.current().Nodes {
-		if asked[n.Region]++; asked[n.Region] <= topology.CellSize {
-			addrs = append(addrs, n.Addr)
-		}
-	}
-	for _, addr := range addrs {
+	for _, addr := range c.someAddrs() {
 		if layout, err := c.askLayout(ctx, addr); err == nil && layout.Same(&c.Origin) && len(layout.AllRegions()) >= regions {
 			c.mu.Lock()
 			defer c.mu.Unlock()

@@ -8,12 +8,18 @@ import (
 	"github.com/homestead-db/homestead/internal/core/lane"
 )
 
-// Holds are kept in memory only, and a reader renews its own every few seconds. A replica that
-// restarts may thus let go of entries too soon, and the other replicas then have them.
+// Holds are kept in memory only, and a reader renews its own every few seconds. A replica that restarts may
+// thus let go of entries too soon, and the other replicas then have them. The scheduled backup's is presumed at a start.
+
+// ScheduledReader is that of [backup].
+const ScheduledReader = "backup"
 
 const (
 	// MaxHoldTime keeps an erased user's writes from staying in logs for a reader that has gone.
 	MaxHoldTime = 12 * time.Hour
+
+	// silentTime without a renewal lets another reader have a hold's place.
+	silentTime = 10 * time.Second
 
 	maxHolds       = 32
 	maxReaderBytes = 128
@@ -42,6 +48,11 @@ func (s *Server) keep(h *Hold) *Response {
 
 func (s *Server) note(via topology.NodeID, h *Hold) (noted bool) {
 	s.holds = slices.DeleteFunc(s.holds, func(old hold) bool { return old.Reader == h.Reader })
+	for i := 0; i < len(s.holds) && len(s.holds) == maxHolds && h.For > 0; i++ { // from the oldest
+		if old := &s.holds[i]; old.Reader != ScheduledReader && s.env.Now()-old.at >= silentTime {
+			s.holds = slices.Delete(s.holds, i, i+1)
+		}
+	}
 	if h.For = min(h.For, MaxHoldTime); len(s.holds) == maxHolds {
 		return h.For <= 0
 	} else if h.For > 0 {
@@ -49,6 +60,9 @@ func (s *Server) note(via topology.NodeID, h *Hold) (noted bool) {
 	}
 	return true
 }
+
+// PresumeBackup keeps all the log until the scheduled backup says what it needs. One that has stalled says nothing.
+func (s *Server) PresumeBackup() { s.note(s.self, &Hold{Reader: ScheduledReader, For: MaxHoldTime}) }
 
 // Holds lists the readers that the replica knows of.
 func (s *Server) Holds() (all []Held) {

@@ -127,7 +127,7 @@ func (s *Server) Receive(from topology.NodeID, message wire.Value) {
 // Tick lets go of what readers have abandoned.
 func (s *Server) Tick(now time.Duration) {
 	if len(s.snapshots) > 0 {
-		full := s.env.Headroom() >= headroom.Full // a snapshot keeps deleted data on the disk
+		full := s.env.Headroom() >= headroom.Overdrawn // a snapshot keeps deleted data on the disk
 		s.closeIf(func(o *openSnapshot) bool { return full || now-o.usedAt > snapshot.Patience })
 	}
 	s.holds = slices.DeleteFunc(s.holds, func(h hold) bool { return now-h.at >= h.For })

@@ -29,7 +29,7 @@ func (s *Server) open() *Response {
 		return failure(Unavailable, "the node does not know the date")
 	case len(s.snapshots) == maxSnapshots:
 		return failure(Unavailable, "the replica has too many snapshots open")
-	case s.env.Headroom() >= headroom.Full:
+	case s.env.Headroom() >= headroom.Overdrawn:
 		return failure(Unavailable, "the node's disk is full")
 	}
 	o := &openSnapshot{Source: s.replica.Snapshot(), id: s.env.Random() | 1, usedAt: s.env.Now()}

@@ -28,6 +28,9 @@ import (
 // StagedTable ends the name of a table that is yet to be ingested.
 const StagedTable = "staged" + TableSuffix
 
+// stagedTables are a batch's.
+var stagedTables = [...]string{StagedTable, "also-" + StagedTable}
+
 // ErrUncut is for a table of format 4 that is too damaged for a bank to be cut out of it.
 var ErrUncut = errors.New("a bank cannot be erased")
 
@@ -108,10 +111,12 @@ func (b *tableBatch) add(key []byte, add func(*bankTable) error) error {
 
 func (b *tableBatch) begin(bank int) error {
 	e := b.base.engine
-	path := e.FS.PathJoin(b.base.dir, [...]string{StagedTable, "also-" + StagedTable}[len(b.paths)])
-	// What a crash has left may be another name of a table that was ingested.
-	if err := e.FS.Remove(path); err != nil && !errors.Is(err, os.ErrNotExist) {
-		return err
+	path := e.FS.PathJoin(b.base.dir, stagedTables[len(b.paths)])
+	// What a crash has left may be another name of a table that was ingested, and may have erased data.
+	for _, name := range stagedTables[len(b.paths):] {
+		if err := e.FS.Remove(e.FS.PathJoin(b.base.dir, name)); err != nil && !errors.Is(err, os.ErrNotExist) {
+			return err
+		}
 	}
 	file, err := e.tableFS(nil).Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {

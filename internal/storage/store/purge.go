@@ -78,6 +78,10 @@ func (s *Store) PurgesDue() (n int) {
 	debts := []*upkeep.Debt{s.logDebt}
 	for _, v := range s.opened() {
 		debts = append(debts, v.debt)
+		_, copied := v.inbox.Held() // which no purge reaches, as it is soon cleared
+		if erasures, due := v.debt.Due(); copied && erasures > 0 && !due {
+			n++
+		}
 	}
 	for _, d := range debts {
 		if _, due := d.Due(); due {

@@ -1,0 +1,50 @@
+package pull
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"fmt"
+	"net"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+
+	"github.com/homestead-db/homestead/internal/backup/archive"
+	"github.com/homestead-db/homestead/internal/base/wire"
+)
+
+// serveLayout answers HS.ADMIN REPLICAS, and refuses HELLO.
+func serveLayout(conn net.Conn, l Layout) {
+	text, _ := json.Marshal(l)
+	for lines := bufio.NewScanner(conn); lines.Scan(); {
+		switch strings.ToUpper(lines.Text()) {
+		case "HELLO":
+			_, _ = fmt.Fprint(conn, "-ERR unknown command\r\n")
+		case "REPLICAS":
+			_, _ = fmt.Fprintf(conn, "$%d\r\n%s\r\n", len(text), text)
+		}
+	}
+}
+
+func TestTheDateIsNeverThatOfOneMachinesClock(t *testing.T) {
+	agreed := time.Unix(1e9, 0)
+	dial := func(_ context.Context, _, addr string) (net.Conn, error) {
+		l := Layout{Origin: archive.Origin{Founding: "f", Format: wire.Newest}, Date: agreed, Nodes: []Node{{Addr: "cut-off"}, {Addr: "well"}}}
+		if addr == "cut-off" {
+			l.Date, l.Undated = agreed.Add(time.Hour), true
+		}
+		client, server := net.Pipe()
+		go serveLayout(server, l)
+		return client, nil
+	}
+	c, err := Dial(t.Context(), redis.Options{Addr: "cut-off", Dialer: dial, Protocol: 2, DisableIdentity: true}, 1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if c.Close(); !c.Began.Time().Equal(agreed) {
+		t.Errorf("the date is %v, not %v", c.Began.Time(), agreed)
+	}
+}
