@@ -25,7 +25,7 @@ func (c *Cell) programEnv(partition []byte, seed uint64, now time.Duration) comm
 	date, known := c.clock.Date(now)
 	earliest := date.Earliest.Milliseconds()
 	return command.Env{
-		Cluster: c.cluster.ID, Founding: c.env.Founding(), Partition: partition, Confined: true, Seed: seed,
+		Cluster: c.cluster.ID, Founding: c.env.Founding(), Partition: partition, Confined: true, Seed: seed, Format: c.format.Version(),
 		NowMillis: earliest, SpreadMillis: date.Latest.Milliseconds() - earliest, Undated: !known,
 	}
 }

@@ -28,7 +28,7 @@ const (
 	errValueTooLong  replyError = "ERR string exceeds maximum allowed size (the limit is 8 MiB)"
 	errWriteTooLarge replyError = "ERR transaction exceeds the limit of 16 MiB written; split it up"
 	errReplyTooLarge replyError = "ERR reply exceeds the limit of 64 MiB; read in ranges, or with a SCAN command"
-	errTooManySteps  replyError = "ERR transaction exceeds the limit on work (100000 steps at the home, 5000000 in a local read); split it up"
+	errTooManySteps  replyError = "ERR transaction exceeds the limit on work (100000 steps at the home, 1000000 in a script of which 100000 may write, 5000000 in a local read); split it up"
 	errTooManyKeys   replyError = "ERR command exceeds the limit of 65536 keys combined"
 	errDamaged       replyError = "ERR stored value is damaged"
 	errMalformed     replyError = "ERR malformed program"

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"reflect"
+	"regexp"
 	"strconv"
 	"strings"
 	"testing"
@@ -427,4 +428,125 @@ func BenchmarkFeed(b *testing.B) {
 			}
 		})
 	}
+}
+
+func TestAfterAGapAReaderCanHaveTheEntriesThatAreLeft(t *testing.T) {
+	h := newFedHome(t)
+	s := h.stream
+	expectValues := func(read, want string) {
+		t.Helper()
+		reply := s.do(read)
+		if got := strings.Join(regexp.MustCompile(`old\b|new|GAP`).FindAllString(reply.String(), -1), " "); got != want {
+			t.Fatalf("%s gives %v, not %s", read, reply, want)
+		}
+	}
+	s.check("xgroup create feed:{f:0} g 0", "+OK")
+	h.relay(program(Single, "mset {p}a old {p}b old"))
+	s.env.Founding--
+	s.env.NowMillis += 1800_000
+	h.relay(program(Single, "set {p}a new"))
+	expectValues("xreadgroup group g c streams feed:{f:0} >", "GAP")
+	s.check("xgroup setid feed:{f:0} g 0", "+OK")
+	expectValues("xreadgroup group g c count 1 streams feed:{f:0} >", "old")
+	expectValues("xreadgroup group g c streams feed:{f:0} >", "old new")
+
+	// A reader that is new has yet to be told.
+	expectValues("xread streams feed:{f:0} 0", "old old")
+	s.check("xgroup create feed:{f:0} fresh 0", "+OK")
+	for _, want := range []string{"old", "old", "GAP"} {
+		expectValues("xreadgroup group fresh c count 1 streams feed:{f:0} >", want)
+	}
+
+	s.check("xgroup setid feed:{f:0} fresh 0", "+OK")
+	s.env.NowMillis += 1801_000
+	h.onStream(event.Tend, nil)
+	expectValues("xreadgroup group fresh c streams feed:{f:0} >", "GAP")
+}
+
+func TestPendingEntriesThatAreGoneGiveAGapUntilSetID(t *testing.T) {
+	h := newFedHome(t)
+	s := h.stream
+	s.check("xgroup create feed:{f:0} g 0", "+OK")
+	for _, consumer := range []string{"c", "d"} {
+		h.relay(program(Single, "set {p}a old"))
+		s.check("xreadgroup group g "+consumer+" streams feed:{f:0} >", "*1 …")
+	}
+	s.env.NowMillis += 3601_000
+	h.relay(program(Single, "set {p}a new"))
+	s.check("xreadgroup group g c streams feed:{f:0} >", "*1 …")
+	h.onStream(event.Tend, nil)
+	s.check("xautoclaim feed:{f:0} g e 0 0", "-GAP …")
+	s.check("xclaim feed:{f:0} g e 0 1800000000000-1000000001", "-GAP …")
+	s.check("xgroup setid feed:{f:0} g 0", "+OK")
+	s.check("xpending feed:{f:0} g", "*4 :1 …")
+	s.check("xreadgroup group g c streams feed:{f:0} 0", "*1 *2 $10 feed:{f:0} *1 …")
+	s.check("xreadgroup group g d streams feed:{f:0} 0", "*1 *2 $10 feed:{f:0} *0")
+}
+
+func TestAnyNumberOfAFeedsPendingEntriesCanBeReadAgain(t *testing.T) {
+	for _, write := range []string{"set {p}a " + strings.Repeat("x", 4<<20), strings.Repeat("set {p}a 1;", 999) + "hs.erase {p}"} {
+		h := newFedHome(t)
+		h.stream.check("xgroup create feed:{f:0} g 0", "+OK")
+		for range 17 {
+			h.relay(program(Multi, write))
+			h.stream.check("xreadgroup group g c streams feed:{f:0} >", "*1 …")
+		}
+		h.stream.check("xreadgroup group g c streams feed:{f:0} 0", "*1 …")
+		h.stream.check("xgroup setid feed:{f:0} g 0", "+OK")
+		h.stream.check("xreadgroup group g d streams feed:{f:0} >", "*1 …")
+	}
+}
+
+func TestAFeedThatARestoreLeavesOutGivesAnyReaderAnError(t *testing.T) {
+	h, restored := newFedHome(t), newHome(t)
+	restored.enter([]byte("f:0"))
+	for _, piece := range h.stream.loadable() {
+		restored.words("HS.LOAD", restored.env.Partition, "1", "0", LoadPut, piece)
+	}
+	restored.check("xread streams feed:{f:0} 1800000000000", "-GAP …")
+	h.stream = restored
+	h.onStream(event.Open, nil) // the new cluster's first feed has the same ID
+	h.expectNews("set {p}a 1", "[key {p}a op set type string value 1 version 1]")
+}
+
+func TestAWaitForAFeedsNewEntriesBeginsAfterItsLastGap(t *testing.T) {
+	h, reads := newFedHome(t), 0
+	pinned := func() *Program {
+		p := program(Single, "xread block 0 streams feed:{f:0} feed:{f:0} $ $")
+		PinIDs(p.Commands[0], func(args [][]byte) ([]byte, bool) {
+			reads++
+			return h.stream.write(&Program{Commands: [][][]byte{args}}), true
+		})
+		return p
+	}
+	early := pinned()
+	h.relay(program(Single, "set {p}a 1"))
+	h.onStream(event.Interrupt, event.Encode(&event.Batch{End: h.cursor}))
+	h.stream.expect(early, "-GAP …")
+	if h.stream.expect(pinned(), "*-1"); reads != 2 {
+		t.Errorf("two commands have read their one stream %d times", reads)
+	}
+}
+
+func TestAGroupAtTheOldestEntryHasTimeForItsFirstRead(t *testing.T) {
+	h := newFedHome(t)
+	s := h.stream
+	for range 10 {
+		h.relay(program(Single, "set {p}a 1"))
+		s.env.NowMillis += 30_000
+	}
+	trimAfter := func(seconds int64) {
+		s.env.NowMillis += seconds * 1000
+		h.onStream(event.Tend, nil)
+	}
+	trimAfter(3301)
+	s.expect(program(Multi, "xgroup create feed:{f:0} prompt 0; xgroup create feed:{f:0} idle 0"), "*2 +OK +OK")
+	for range 2 {
+		trimAfter(30)
+		s.check("xreadgroup group prompt c count 1 streams feed:{f:0} >", "*1 …")
+		trimAfter(60)
+		s.check("xreadgroup group prompt c streams feed:{f:0} >", "-GAP …")
+		s.check("xgroup setid feed:{f:0} prompt 0", "+OK")
+	}
+	s.check("xreadgroup group idle c streams feed:{f:0} >", "-GAP …")
 }

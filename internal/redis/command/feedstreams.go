@@ -36,7 +36,11 @@ const (
 	scrubMillis = 60 * 60 * 1000
 	// feedReplyBytes is the size at which XREAD and XREADGROUP stop, whatever their COUNT.
 	feedReplyBytes = 1 << 20
-	// firstFeedSequence is that of a feed's first ID in each millisecond. After a whole restore, nothing else shows that an ID was its.
+	// They stop after redeliveredEntries too if each takes a lookup, as one that is pending or may be erased does.
+	redeliveredEntries = 1000
+	// graceMillis lets a group that is placed at 0 make its first read, though the oldest entries are always about to go.
+	graceMillis = 60 * 1000
+	// firstFeedSequence is that of a feed's first ID in each millisecond. After a restore to before its creation, nothing else shows that an ID was its.
 	firstFeedSequence = 1_000_000_000
 )
 
@@ -54,13 +58,18 @@ type feedSummary struct {
 	feed event.FeedID
 	// founding is the cluster's, as of the last gap or the opening.
 	founding uint64
-	// lost is the last ID that a reader can no longer have.
+	// lost is the last ID that a reader can no longer have. Unless RETAIN was the cause, older entries may be left.
 	lost streamID
 	// erased is the latest of the erasure rows. A scrub has been through the entries up to scrubbed, and stops at scrubEnd.
 	erased, scrubbed, scrubEnd streamID
 }
 
 func (c *record) isFeed() bool { return c.kind == streamKind && parseSummary(c.summary).feed != 0 }
+
+func isFeedRecord(key, stored []byte) bool {
+	var c record
+	return bytes.HasPrefix(key, []byte(event.KeyPrefix)) && !store.Unfit(stored) && c.parse(stored) && c.isFeed()
+}
 
 // firstSection returns the size of the rows that have the first one's tag. A feed's large leaves have no
 // others, or every change of a cursor or a group would copy one.
@@ -183,7 +192,11 @@ func (s *stream) closeFor(id event.FeedID) {
 		s.remove()
 		s.purge()
 	}
-	s.r.put(store.Members, s.r.ownKey(catalogPrefix), event.Encode(&event.Catalog{Version: uint64(id)}))
+	s.r.noteDropped(id)
+}
+
+func (r *Runner) noteDropped(id event.FeedID) {
+	r.put(store.Members, r.ownKey(catalogPrefix), event.Encode(&event.Catalog{Version: uint64(id)}))
 }
 
 // lastDropped returns the last feed to have been closed in the partition, which has an empty catalog of that version.
@@ -285,7 +298,19 @@ func (s *stream) takeID() streamID {
 // expire removes some of the entries before an ID.
 func (s *stream) expire(oldest streamID, most int) {
 	if old := s.between(entryRows, streamID{}, oldest.previous()).first(most); old.count() > 0 && !oldest.zero() {
-		if last := s.idAt(old.to - 1); s.lost.before(last) {
+		last := s.idAt(old.to - 1)
+		for _, g := range s.groups() {
+			switch {
+			case !g.lastDelivered.before(last) || g.spared.zero():
+				continue
+			case int64(last.millis) <= g.placedAt && s.r.earliest() < g.placedAt+graceMillis && (g.spared == s.lost || !g.lastDelivered.before(s.lost)):
+				g.lastDelivered = last
+			default:
+				g.spared, g.placedAt = streamID{}, 0
+			}
+			s.store(g.row())
+		}
+		if s.lost.before(last) {
 			s.lost = last
 		}
 		s.trim(trim{byLength: true, length: s.length - old.count()})
@@ -294,8 +319,11 @@ func (s *stream) expire(oldest streamID, most int) {
 
 // lacksFeedOf reports whether an ID is from a feed that this key no longer has.
 func (s *stream) lacksFeedOf(id streamID) bool {
-	return s.lastID.zero() && !id.zero() && bytes.HasPrefix(s.key, []byte(event.KeyPrefix)) &&
-		(id.sequence/firstFeedSequence == 1 || s.r.lastDropped() != 0)
+	if !s.lastID.zero() || id.zero() || !bytes.HasPrefix(s.key, []byte(event.KeyPrefix)) {
+		return false
+	}
+	_, dropped := s.r.load(store.Members, s.r.ownKey(catalogPrefix))
+	return dropped || id.sequence/firstFeedSequence == 1
 }
 
 // errGap returns the error, if any, for a reader that has had the entries up to an ID.
@@ -305,7 +333,19 @@ func (s *stream) errGap(after streamID, remedy string) error {
 	} else if !after.before(s.lost) {
 		return nil
 	}
-	return replyError("GAP the feed no longer has the entries up to " + string(s.lost.appendText(nil)) + " of '" + quote(s.key) + "'; " + remedy)
+	return replyError("GAP the feed has lost entries up to " + string(s.lost.appendText(nil)) + " of '" + quote(s.key) + "'; " + remedy)
+}
+
+func (s *stream) refuseLostDelivery(id streamID) {
+	s.r.refuse(s.errGap(id.previous(), "some were pending, and XGROUP SETID to 0 goes on without them"))
+}
+
+// start returns the ID after which a reader begins if it asks for all that there is.
+func (s *stream) start() streamID {
+	if s.fed && s.length > 0 && s.firstID().before(s.lost) {
+		return streamID{}
+	}
+	return s.lost
 }
 
 // withinReply shortens a run of a feed's entries to what a reply is sure to hold.
@@ -316,7 +356,7 @@ func (s *stream) withinReply(w rows) rows {
 	n, size := 0, 0
 	s.walk(w.from, ascending, func(e entry) bool {
 		n, size = n+1, size+len(e.value)
-		return n < w.count() && size < feedReplyBytes
+		return n < w.count() && size < feedReplyBytes && (n < redeliveredEntries || !idOf(e.name).before(s.erased))
 	})
 	return w.first(n)
 }

@@ -21,6 +21,9 @@ const (
 	MaxHomeSteps = 100_000
 	MaxReadSteps = 5_000_000
 	stepBytes    = 4 << 10
+	// maxScriptSteps replaces MaxHomeSteps in a program that has a script. No more than maxWrites of those may be writes.
+	maxScriptSteps = 1_000_000
+	maxWrites      = MaxHomeSteps
 	// maxOperands bounds the keys of a union, intersection or difference, which are
 	// all open at once.
 	maxOperands = 65_536

@@ -8,6 +8,7 @@ import (
 	"strconv"
 
 	"github.com/homestead-db/homestead/internal/base/partition"
+	"github.com/homestead-db/homestead/internal/redis/event"
 	"github.com/homestead-db/homestead/internal/storage/once"
 	"github.com/homestead-db/homestead/internal/storage/store"
 )
@@ -28,8 +29,10 @@ const (
 	LoadClear = "clear"
 	// LoadVacant fails if a key matches a pattern.
 	LoadVacant = "vacant"
-	// LoadFence keeps clients from the partition while the keys that match a pattern are restored, and LoadUnfence lets them back.
-	LoadFence, LoadUnfence = "fence", "unfence"
+	// LoadFence keeps clients from the partition while the keys that match a pattern are restored.
+	LoadFence = "fence"
+	// LoadUnfence lets them back.
+	LoadUnfence = "unfence"
 	// LoadExpect fails unless the fence is the nonce's. With zero there must be none, and a LoadClear after it must leave no key.
 	LoadExpect = "expect"
 )
@@ -122,6 +125,8 @@ func (r *Runner) loadPuts(effects []byte, nonce uint64, overwrite bool) error {
 			}
 		case tombstone && bytes.Equal(name, r.env.Partition):
 			r.put(w.Space, w.Key, w.Value)
+		case w.Space == store.Members && bytes.Equal(w.Key, r.ownKey(catalogPrefix)):
+			r.noteDropped(r.lastDropped())
 		case IsOfSends(w):
 			if err := r.loadOfSends(w); err != nil {
 				return err
@@ -184,7 +189,7 @@ type Load struct {
 }
 
 // Loadable picks what HS.LOAD takes of a partition's effects. Each key comes right after its members, so it is never
-// seen without them. It leaves out feeds' streams, and what is overdue at a time.
+// seen without them. It leaves out what is overdue at a time, and a feed's stream is only noted as dropped.
 //
 // A pattern is for chosen users. It takes only the keys that match, and nothing of sends, as other users go on from where they are.
 func Loadable(effects, pattern []byte, nowMillis int64) (l Load) {
@@ -196,6 +201,9 @@ func Loadable(effects, pattern []byte, nowMillis int64) (l Load) {
 			l.Writes = append(l.Writes, w)
 		} else if _, id := Owner(w.Slot, w.Space, w.Key); id != 0 {
 			members[id] = append(members[id], w)
+		} else if key, ok := UserKey(w.Space, w.Key); ok && pattern == nil && isFeedRecord(key, w.Value) {
+			w.Space, w.Key, w.Value = store.Members, append([]byte(catalogPrefix), partition.Of(key)...), event.Encode(new(event.Catalog))
+			l.Writes = append(l.Writes, w)
 		}
 	}
 	l.Unkeyed = len(l.Writes)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/storage/once"
 	"github.com/homestead-db/homestead/internal/storage/store"
 )
@@ -47,8 +48,10 @@ func (r *Runner) runOnce(p *Program) {
 		r.fail(start, errDamaged)
 	case first.Erased(r.erasedUpTo()):
 		r.out = append(r.out, once.ErasedReply...)
-	case first.Digest != digest:
+	case first.Digest^digest > sealMask:
 		r.fail(start, errOnceMismatch)
+	case first.Digest != digest && p.seal() != unlimitedSeal && p.seal() != first.Digest^digest:
+		r.fail(start, errSealed)
 	case p.RESP3 && len(first.RESP3) > 0:
 		r.out = append(r.out, first.RESP3...)
 	default:
@@ -65,7 +68,9 @@ func (r *Runner) hasOutcome(id []byte) bool {
 // run builds both replies. A second run could not be trusted to do the same: see sampleBucket.
 func (r *Runner) runFirst(p *Program, start savepoint, digest uint64) {
 	r.twin, r.remembering = twin{wanted: true, copied: start.out}, true
-	r.runProgram(p)
+	if r.runProgram(p); r.undeclared && r.env.Format >= sealsSince {
+		digest ^= p.seal()
+	}
 	first := once.Outcome{Digest: digest, Deadline: once.Deadline(r.erasedUpTo(), r.latest())}
 	if r.lacksRoomForOutcome(len(r.out) - start.out) {
 		r.fail(start, r.errFull())
@@ -86,6 +91,28 @@ func (r *Runner) runFirst(p *Program, start savepoint, digest uint64) {
 		first.RESP2, first.RESP3 = r.out[start.out:], nil
 		r.tx.Put(store.Outcomes, r.outcomeKey(p.Once), first.Append(nil))
 	}
+}
+
+// A user's patterns are checked against the keys that a request declares. A reply that rests on others is sealed:
+// the low bits of its digest say whose it is, and no other user with patterns gets it.
+const (
+	sealsSince    wire.Version = 7
+	sealMask                   = 1<<24 - 1
+	unlimitedSeal              = 1
+
+	errSealed replyError = "NOPERM These commands have already run under this ONCE id, for another user, and used keys that they do not declare"
+)
+
+func (p *Program) seal() uint64 {
+	for _, args := range p.Commands {
+		if len(args) < 2 || !is(args[0], "eval") && !is(args[0], "eval_ro") {
+			continue
+		} else if _, patterns := cutPatterns(args[1]); patterns != nil {
+			name := patterns[max(len(patterns)-1, 0):] // see KeyPatterns.Of
+			return max(xxhash.Sum64(slices.Concat(name...))&sealMask, unlimitedSeal+1)
+		}
+	}
+	return unlimitedSeal
 }
 
 // digest identifies p's commands, whatever the case of their names.

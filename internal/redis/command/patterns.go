@@ -5,9 +5,9 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"github.com/homestead-db/homestead/internal/redis/script"
-
+	"github.com/homestead-db/homestead/internal/base/partition"
 	"github.com/homestead-db/homestead/internal/redis/event"
+	"github.com/homestead-db/homestead/internal/redis/script"
 )
 
 // KeyPatterns are the globs that a user's keys must match. Nil allows every key.
@@ -15,6 +15,8 @@ type KeyPatterns [][]byte
 
 const (
 	errScanOutsidePatterns replyError = "NOPERM This user is held to patterns of keys, so a scan needs MATCH with one of them, or with a longer prefix"
+	errAllKeys             replyError = "NOPERM This user is held to patterns of keys, and this would count all keys"
+	errMovesOthers         replyError = "NOPERM This user is held to patterns of keys, and HS.MOVE moves all of a partition's"
 	errWholePartition      replyError = "NOPERM This user is held to patterns of keys, and HS.ERASE deletes all of a partition's"
 )
 
@@ -38,6 +40,46 @@ func (p KeyPatterns) Cover(glob []byte) bool {
 	})
 }
 
+// CheckCount returns the error, if any, for a count of all keys.
+func (p KeyPatterns) CheckCount() error {
+	if p.Cover([]byte("*")) {
+		return nil
+	}
+	return errAllKeys
+}
+
+// holdPartitionOf reports whether one of the patterns matches every key with a key's tag, as *{ann}* does.
+func (p KeyPatterns) holdPartitionOf(key []byte) bool {
+	tag := slices.Concat([]byte("{"), partition.Of(key), []byte("}"))
+	return len(key) <= MaxKeyBytes && slices.ContainsFunc(p, func(pattern []byte) bool {
+		return bytes.HasPrefix(pattern, []byte("*")) && bytes.HasSuffix(pattern, []byte("*")) && Matches(pattern, tag)
+	})
+}
+
+// BindScan makes a scan of keys, which has passed Check, leave out those that Allow does not. It leaves any other command as it is.
+func (p KeyPatterns) BindScan(args [][]byte) {
+	for i := range args {
+		if isScanPattern(args, i) {
+			args[i] = p.Bind(args[i])
+		}
+	}
+}
+
+func isScanPattern(args [][]byte, i int) bool {
+	return i > 2 && is(args[i-1], "match") && (i%2 == 1 && is(args[0], "scan") || i%2 == 0 && is(args[0], "hs.scan"))
+}
+
+// nameMark begins a pattern that matches nothing.
+const nameMark = "[]"
+
+// Of adds the name of the patterns' user, by which a stored reply is known to be theirs.
+func (p KeyPatterns) Of(user string) KeyPatterns {
+	if p == nil {
+		return nil
+	}
+	return append(slices.Clip(p), []byte(nameMark+user))
+}
+
 // Check returns the error for a command of the right arity that reaches beyond the patterns. It cannot
 // know which keys a script will use: see Bind.
 func (p KeyPatterns) Check(spec *Spec, args [][]byte) error {
@@ -46,9 +88,15 @@ func (p KeyPatterns) Check(spec *Spec, args [][]byte) error {
 		return nil
 	case "hs.erase":
 		return errWholePartition
+	case "dbsize":
+		return p.CheckCount()
+	case "hs.move":
+		if !p.holdPartitionOf(args[1]) {
+			return errMovesOthers
+		}
 	case "scan", "hs.scan":
 		options, err := parseScanOptions(args[-spec.Arity:], noKind)
-		if err == nil && (!options.patterned || !p.Cover(options.pattern)) {
+		if err == nil && (!options.patterned || options.allowed != nil || !p.Cover(options.pattern)) {
 			return errScanOutsidePatterns
 		}
 		return err
@@ -79,17 +127,22 @@ func (p KeyPatterns) Bind(source []byte) []byte {
 
 // Unbind undoes Bind, and unpacks the source. It leaves any other word as it is.
 func Unbind(word []byte) (source []byte, _ KeyPatterns) {
+	word, patterns := cutPatterns(word)
+	return script.Unpack(word), patterns
+}
+
+func cutPatterns(word []byte) ([]byte, KeyPatterns) {
 	rest, bound := bytes.CutPrefix(word, []byte(boundMark))
 	for patterns := (KeyPatterns{}); bound; {
 		length, size := binary.Uvarint(rest)
 		if size <= 0 || length > uint64(len(rest)-size) {
 			break
 		} else if rest = rest[size:]; length == 0 {
-			return script.Unpack(rest), patterns
+			return rest, patterns
 		}
 		patterns, rest = append(patterns, rest[:length]), rest[length:]
 	}
-	return script.Unpack(word), nil
+	return word, nil
 }
 
 // asSent returns a word of a command as its client gave it. A packed script begins as a bound one does.
@@ -97,6 +150,8 @@ func asSent(args [][]byte, i int) []byte {
 	word := args[i]
 	if len(word) > 0 && word[0] == boundMark[0] && (i == 1 || i == 2 && IsSend(args)) && (is(args[i-1], "eval") || is(args[i-1], "eval_ro")) {
 		word, _ = Unbind(word)
+	} else if isScanPattern(args, i) {
+		word, _ = cutPatterns(word)
 	}
 	return word
 }
@@ -104,7 +159,9 @@ func asSent(args [][]byte, i int) []byte {
 // admit checks a command that a script calls. It returns its words, with the patterns bound to any script that it sends.
 func (p KeyPatterns) admit(spec *Spec, words [][]byte) ([][]byte, error) {
 	if spec.Name != SendName {
-		return words, p.Check(spec, words)
+		err := p.Check(spec, words)
+		p.BindScan(words)
+		return words, err
 	} else if _, err := Receiver(words[1:]); err != nil {
 		return words, err
 	}

@@ -21,6 +21,7 @@ type scanOptions struct {
 	count         int
 	pattern       []byte
 	patterned     bool
+	allowed       KeyPatterns
 	typeName      []byte
 	typed         bool
 	withoutValues bool
@@ -44,7 +45,9 @@ func parseScanOptions(args [][]byte, k kind) (s scanOptions, err error) {
 			}
 		case is(word, "match") && hasValue:
 			i++
-			s.pattern, s.patterned = args[i], true
+			if s.pattern, s.patterned = args[i], true; k == noKind {
+				s.pattern, s.allowed = cutPatterns(args[i])
+			}
 		case is(word, "type") && hasValue && k == noKind:
 			i++
 			s.typeName, s.typed = args[i], true
@@ -70,7 +73,7 @@ func (s *scanOptions) admits(r *Runner, name []byte) bool {
 	effort := r.stepsLeft * comparisonsPerStep
 	admitted := !s.patterned || matches(s.pattern, name, &effort)
 	r.stepsLeft = effort / comparisonsPerStep
-	return r.step() && admitted
+	return r.step() && admitted && s.allowed.Allow(name)
 }
 
 // visitCost is what a visit takes from the count. Long ones take more, to bound the reply.

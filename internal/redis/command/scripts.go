@@ -1,6 +1,7 @@
 package command
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"slices"
@@ -39,8 +40,8 @@ const ErrNoScript replyError = "NOSCRIPT No matching script."
 
 func evalSHA(*Runner, [][]byte) error { return ErrNoScript }
 
-// scriptSteps is what a script takes of a brief run's.
-const scriptSteps = 16
+// briefScriptSteps is what a script takes of a brief run's.
+const briefScriptSteps = 16
 
 func eval(r *Runner, args [][]byte) error {
 	keys, others, err := ScriptArguments(args)
@@ -49,22 +50,28 @@ func eval(r *Runner, args [][]byte) error {
 	}
 	brief := r.env.Brevity.bounds()
 	source, patterns := Unbind(args[1])
-	if brief && (r.stepsLeft < scriptSteps || script.SlowToLoad(source)) {
+	if brief && (r.stepsLeft < briefScriptSteps || script.SlowToLoad(source)) {
 		r.exceed(errTooManySteps)
 		return r.refusal
 	}
 	s, err := script.Compiled.Load(source)
+	if errors.Is(err, script.ErrBusy) || errors.Is(err, script.ErrTime) {
+		r.stopScript(err)
+	}
 	if err != nil {
 		return err
 	}
-	if brief { // its clock is read at each command, so the steps need only keep one of those short
-		defer func(steps int) { r.stepsLeft = min(r.stepsLeft, steps-scriptSteps) }(r.stepsLeft)
+	if r.stepsLeft, r.scriptSteps = r.stepsLeft+r.scriptSteps, 0; brief { // its clock is read at each command, so the steps need only keep one of those short
+		defer func(steps int) { r.stepsLeft = min(r.stepsLeft, steps-briefScriptSteps) }(r.stepsLeft)
 		r.stepsLeft += Ample.steps
 	}
 	spec := r.command
 	// A send that the script never reaches can only be seen beforehand.
 	r.hasSend = r.hasSend || s.NamesSend || slices.ContainsFunc(others, func(word []byte) bool { return is(word, SendName) })
 	host := &scriptHost{r: r, keys: patterns, writes: spec.Flags&Write != 0 && !s.NoWrites, start: r.savepoint(), stepsLeft: r.stepsLeft, putBytes: r.putBytes}
+	if r.remembering {
+		host.declared = slices.SortedFunc(slices.Values(keys), bytes.Compare)
+	}
 	call := script.Call{Host: host, Keys: keys, Args: others, Seed: r.draw(), Brief: brief}
 	if r.env.Late != nil {
 		call.Patience, call.Partition = scriptPatience, r.env.Partition
@@ -82,18 +89,23 @@ func eval(r *Runner, args [][]byte) error {
 		}
 	})
 	if r.command, r.scriptBytes = spec, 0; stopped != nil {
-		r.report.Expensive = r.report.Expensive || errors.Is(stopped, script.ErrBusy) // so it starts again, if it has time
-		r.exceed(stopped)
+		r.stopScript(stopped)
 	}
 	return err
 }
 
+func (r *Runner) stopScript(why error) {
+	r.report.Expensive = r.report.Expensive || errors.Is(why, script.ErrBusy) // so it starts again, if it has time
+	r.exceed(why)
+}
+
 // A scriptHost runs a script's commands in the runner's program.
 type scriptHost struct {
-	r      *Runner
-	keys   KeyPatterns
-	writes bool
-	reply  []byte
+	r        *Runner
+	keys     KeyPatterns
+	declared [][]byte // in order, if the reply will be stored
+	writes   bool
+	reply    []byte
 	// failure is the first error of a command, though the script may have caught it.
 	failure error
 	// These are as the script found them.
@@ -187,6 +199,12 @@ func (h *scriptHost) run(words [][]byte) error {
 			return err
 		}
 	}
+	if r.remembering && !r.undeclared {
+		r.undeclared = spec.Name == "hs.scan" || slices.ContainsFunc(spec.Keys(words, nil), func(key []byte) bool {
+			_, found := slices.BinarySearchFunc(h.declared, key, bytes.Compare)
+			return !found
+		})
+	}
 	return r.runCommand(words, false)
 }
 
@@ -216,7 +234,7 @@ func FirstKey(s *script.Script, args [][]byte, nowMillis int64, brief bool) (key
 	r.env.NowMillis, r.replyLimit = nowMillis, MaxReplyBytes
 	_, patterns := Unbind(args[1])
 	l := &locator{scriptHost: scriptHost{r: r, keys: patterns, writes: is(args[0], "eval")}}
-	if err = s.Run(script.Call{Host: l, Args: args[3:], Brief: brief, Patience: script.MaxTime}, func(*script.Reply) {}); errors.Is(err, script.ErrHost) {
+	if err = s.Run(script.Call{Host: l, Args: args[3:], Brief: brief, Patience: script.MaxWait}, func(*script.Reply) {}); errors.Is(err, script.ErrHost) {
 		err = nil
 	}
 	return l.key, err

@@ -25,7 +25,7 @@ func TestAStoppedScriptWritesNothing(t *testing.T) {
 	h := newHome(t)
 	h.env.Confined = true
 	for rest, want := range map[string]string{
-		"while true do end":                                                  "-ERR script exceeds the limit of 500ms on time…",
+		"while true do end":                                                  "-ERR script exceeds the limit of 1.2s on time…",
 		"pcall(string.rep, 'x', 2^30)":                                       "-ERR script exceeds the limit of 32 MiB on memory…",
 		"redis.pcall('get', '{other}k')":                                     "-CROSSSLOT…",
 		"redis.pcall('del', KEYS[1], 'k')":                                   "-CROSSSLOT…",
@@ -181,4 +181,11 @@ func TestACLCheckCmdKnowsTheUsersPatterns(t *testing.T) {
 		source := KeyPatterns{[]byte("cart:*")}.Bind([]byte("return redis.acl_check_cmd(" + words + ")"))
 		h.expect(scripted(Single, "eval", string(source)), want)
 	}
+}
+
+func TestAScriptHasMoreStepsButNoMoreWrites(t *testing.T) {
+	const keys = "local t = {} for i = 1, 4000 do t[i] = KEYS[1] end "
+	h := newHome(t)
+	h.expect(scripted(Single, "eval", keys+"for i = 1, 30 do redis.call('del', unpack(t)) end return 1"), ":1")
+	h.expect(program(Multi, "eval return 0; mset"+strings.Repeat(" {p}k v", maxWrites+1)), "-ERR transaction exceeds the limit on work…")
 }

@@ -183,7 +183,7 @@ func (r *Runner) receive(s *event.Send, first, abandoned bool) (failed bool) {
 		return false
 	}
 	if r.undo(start); first && !r.env.Brevity.bounds() {
-		r.stepsLeft = MaxHomeSteps
+		r.renewSteps()
 	}
 	if returned || listing { // someone has put another value in the place of the cluster's stream, where only other listings wait
 		r.refuse(err)

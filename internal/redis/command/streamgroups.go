@@ -134,11 +134,26 @@ func (s *stream) placeGroup(g *group, args [][]byte, create bool, entriesRead in
 	case create:
 		g = &group{name: args[3], number: s.number(args[3])}
 	}
-	if g.lastDelivered, g.entriesRead = id, entriesRead; id.zero() {
-		g.lastDelivered = s.lost
+	if *g = (group{name: g.name, number: g.number, lastDelivered: id, entriesRead: entriesRead}); id.zero() && s.fed {
+		if g.lastDelivered, g.spared, g.placedAt = s.start(), s.lost, s.r.latest(); !create {
+			g.told = 1
+			s.dropLostDeliveries(g)
+		}
 	}
 	s.store(g.row())
 	return s.r.ok()
+}
+
+// dropLostDeliveries acknowledges the pending entries that a feed no longer has.
+func (s *stream) dropLostDeliveries(g *group) {
+	last := maxStreamID
+	if s.length > 0 {
+		last = s.firstID().previous()
+	}
+	for _, c := range s.consumers(g) {
+		s.edit(s.between(c.owned(), streamID{}, last), nil)
+	}
+	s.edit(s.between(g.pending(), streamID{}, last), nil)
 }
 
 // destroy removes a group, if there is one.
@@ -297,10 +312,12 @@ type claim struct {
 	claimed, deleted []streamID
 }
 
-// take gives a delivery to a consumer, if it is idle enough. One whose entry is gone is dropped.
+// take gives a delivery to a consumer, if it is idle enough. One whose entry is gone is dropped, except from a feed.
 func (k *claim) take(s *stream, c *consumer, d delivery) {
 	if _, _, exists := s.row(entryRows.at(d.id)); !exists {
-		if s.acknowledge(c.group, d.id) {
+		if s.fed && d.ownerID != 0 {
+			s.refuseLostDelivery(d.id)
+		} else if s.acknowledge(c.group, d.id) {
 			k.deleted = append(k.deleted, d.id)
 		}
 		return

@@ -75,6 +75,8 @@ type position struct {
 	// history asks for a consumer's pending entries, and not for new ones.
 	history bool
 	after   streamID
+	// untold says that the read must stop at a feed's gap, for the next to give the error.
+	untold bool
 }
 
 // open finds the position for the i'th key.
@@ -94,8 +96,11 @@ func (q *streamRead) open(r *Runner, i int) (p position, err error) {
 	case id == ">" && !q.grouped:
 		err = replyError("ERR The > ID can be specified only when calling XREADGROUP using the GROUP <group> <consumer> option.")
 	case id == ">":
-		p.after = p.group.lastDelivered
-		err = p.errGap(p.after, "XGROUP SETID to 0 goes on without them")
+		g := p.group
+		p.after, p.untold = g.lastDelivered, g.lastDelivered.before(p.lost) && g.told == 0
+		if !p.fed || g.spared != p.lost || p.untold && p.unread().count() == 0 {
+			err = p.errGap(p.after, "XGROUP SETID to 0 goes on from the oldest that is left")
+		}
 	case id == "$":
 		p.after = p.lastID
 	case id == "+" && p.length > 0 && p.fed: // where an erasure takes an ID too
@@ -105,15 +110,21 @@ func (q *streamRead) open(r *Runner, i int) (p position, err error) {
 	case id != "+":
 		p.after, err = parseID(q.ids[i], 0)
 		if p.history = q.grouped; !p.history && err == nil && !p.after.zero() {
-			err = p.errGap(p.after, "read after that ID to go on without them")
+			err = p.errGap(p.after, "XRANGE has any that are left, and a read after that ID goes on")
 		} else if !p.history {
-			p.after = p.lost
+			p.after = p.start()
+			p.untold = p.after.before(p.lost)
 		}
 	}
 	return p, err
 }
 
-func (p *position) unread() rows { return p.stream.after(entryRows, p.after) }
+func (p *position) unread() rows {
+	if p.untold {
+		return p.between(entryRows, p.after.next(), p.lost)
+	}
+	return p.stream.after(entryRows, p.after)
+}
 
 // xread is XREAD and XREADGROUP. Like any command that can block, it leaves the waiting to the server.
 func xread(r *Runner, args [][]byte) error {
@@ -187,6 +198,8 @@ func (p *position) serve(q *streamRead, unread rows) {
 	switch {
 	case p.history:
 		p.redeliver(c, p.stream.after(c.owned(), p.after).first(q.count))
+	case p.fed && unread.count() > redeliveredEntries && p.stream.after(p.group.pending(), p.after).count() > 0:
+		p.deliver(c, unread.first(redeliveredEntries), q.noAck)
 	case unread.count() > 0:
 		p.deliver(c, unread, q.noAck)
 	}
@@ -218,6 +231,7 @@ func (s *stream) deliver(c *consumer, w rows, noAck bool) {
 		g.lastDelivered, ids = id, append(ids, id)
 		s.addEntry(e)
 	})
+	g.placedAt = 0
 	if s.store(g.row()); noAck || len(ids) == 0 {
 		return
 	}
@@ -251,12 +265,19 @@ func (s *stream) insertAll(rank int, c section, ids []streamID, value []byte) {
 // redeliver replies with some of a consumer's pending entries.
 func (s *stream) redeliver(c *consumer, owned rows) {
 	r := s.r
-	r.array(owned.count())
+	if s.fed {
+		owned = owned.first(redeliveredEntries)
+	}
+	n, header := 0, r.leaveGap()
+	defer r.fillGap(header, func(out []byte, _ bool) []byte { return resp.AppendArray(out, n) })
 	for _, id := range s.ids(owned) {
+		if s.fed && len(r.out)-header.out >= feedReplyBytes {
+			break
+		}
 		name := entryRows.at(id)
 		fields, _, found := s.row(name)
-		if !found && s.fed {
-			r.refuse(s.errGap(id.previous(), "XACK the consumer's pending entries up to there to go on without them"))
+		if n++; !found && s.fed {
+			s.refuseLostDelivery(id)
 		}
 		if !found {
 			r.array(2)

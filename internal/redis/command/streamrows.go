@@ -243,15 +243,25 @@ type group struct {
 	number        int64
 	lastDelivered streamID
 	entriesRead   int64
+	// A group that was placed at 0 may read the entries before a feed's gap, as long as that is the one with the ID spared.
+	// If it has been told of that gap, it then goes on past it.
+	spared streamID
+	told   int64
+	// placedAt is when that was, until it has had an entry.
+	placedAt int64
 }
 
 func parseGroup(e entry) *group {
 	n := numbers(e.value)
-	return &group{e.name[len(groupRows):], n.take(), n.takeID(), n.take()}
+	return &group{e.name[len(groupRows):], n.take(), n.takeID(), n.take(), n.takeID(), n.take(), n.take()}
 }
 
 func (g *group) row() entry {
-	return entry{groupRows.named(g.name), numbers{}.add(g.number).addID(g.lastDelivered).add(g.entriesRead)}
+	value := numbers{}.add(g.number).addID(g.lastDelivered).add(g.entriesRead)
+	if g.lastDelivered.before(g.spared) || g.placedAt != 0 {
+		value = value.addID(g.spared).add(g.told, g.placedAt)
+	}
+	return entry{groupRows.named(g.name), value}
 }
 
 func (g *group) consumers() section { return numberedSection(consumerTag, g.number) }

@@ -13,6 +13,8 @@ type trim struct {
 	length                      int
 	minID                       streamID
 	limit                       int // of entries removed, or zero
+	// inSteps leaves what one write cannot remove for the next.
+	inSteps bool
 }
 
 // An approximate trim removes entries only so many at a time, as that costs about what one does.
@@ -87,7 +89,12 @@ func (s *stream) trim(t trim) int {
 		old.to -= int(uint64(s.added-int64(s.length-old.count())) % trimBatch) // XSETID can make it overflow
 	}
 	if old.count() > 0 {
-		s.edit(old, nil)
+		if !s.cutByRewriting(old.from, old.count()) {
+			if t.inSteps && old.count() > defaultTrimLimit {
+				old = old.first(s.removable())
+			}
+			s.edit(old, nil)
+		}
 		s.length -= old.count()
 		s.saveSummary()
 	}
@@ -95,8 +102,7 @@ func (s *stream) trim(t trim) int {
 }
 
 func xadd(r *Runner, args [][]byte) error {
-	var t trim
-	create := true
+	t, create := trim{inSteps: true}, true
 	words, err := t.parse(args[2:], func(word []byte) bool {
 		option := is(word, "nomkstream")
 		create = create && !option

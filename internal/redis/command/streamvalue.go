@@ -46,7 +46,7 @@ func (o *object) fillStream(v *rdb.StreamValue) {
 	s := &stream{o, streamSummary{length: len(v.Entries), added: int64(v.EntriesAdded), lastID: importedID(v.LastID), maxDeleted: importedID(v.MaxDeletedID)}}
 	all := make([]entry, 0, len(v.Entries))
 	for _, in := range v.Groups {
-		g := &group{in.Name, s.number(in.Name), importedID(in.LastID), in.EntriesRead}
+		g := &group{name: in.Name, number: s.number(in.Name), lastDelivered: importedID(in.LastID), entriesRead: in.EntriesRead}
 		all = append(all, g.row())
 		consumers := make([]consumer, len(in.Consumers))
 		for i, c := range in.Consumers {

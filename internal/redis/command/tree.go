@@ -265,6 +265,8 @@ func (o *object) cut(rank, n int) {
 	if n > 0 && n == o.count {
 		o.remove()
 		return
+	} else if o.cutByRewriting(rank, n) {
+		return
 	}
 	if o.kind == zsetKind && o.spread() {
 		o.visit(rank, n, ascending, func(e entry) { o.editBucket(e.name) })

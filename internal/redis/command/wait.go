@@ -1,10 +1,12 @@
 package command
 
 import (
+	"bytes"
 	"math"
 	"slices"
 	"time"
 
+	"github.com/homestead-db/homestead/internal/redis/event"
 	"github.com/homestead-db/homestead/internal/redis/resp"
 )
 
@@ -82,22 +84,43 @@ func PinIDs(args [][]byte, read func(args [][]byte) (reply []byte, ok bool)) boo
 		return true
 	}
 	q, _ := parseStreamRead(args)
+	pinned := map[string][]byte{}
 	for i, id := range q.ids {
+		key := q.keys[i]
 		if string(id) != "$" {
 			continue
+		} else if pinned[string(key)] == nil {
+			pinned[string(key)] = latestID(key, read)
 		}
-		reply, ok := read([][]byte{[]byte("xrevrange"), q.keys[i], []byte("+"), []byte("-"), []byte("count"), []byte("1")})
-		if !ok {
+		if q.ids[i] = pinned[string(key)]; q.ids[i] == nil {
 			return false
-		}
-		q.ids[i] = []byte("0")
-		if entries, _, _ := resp.ParseReply(reply); entries.Len > 0 {
-			newest := entries.Next()
-			q.ids[i] = slices.Clone(newest.Next().Bytes)
 		}
 	}
 	return true
 }
+
+// latestID returns nil if the read fails. A feed's gaps have IDs too, so its last entry would not do.
+func latestID(key []byte, read func(args [][]byte) (reply []byte, ok bool)) []byte {
+	words, feed := [][]byte{[]byte("xrevrange"), key, []byte("+"), []byte("-"), []byte("count"), []byte("1")}, bytes.HasPrefix(key, []byte(event.KeyPrefix))
+	if feed {
+		words = [][]byte{[]byte("xinfo"), []byte("stream"), key}
+	}
+	reply, ok := read(words)
+	if !ok {
+		return nil
+	}
+	for elements, _, _ := resp.ParseReply(reply); elements.Len > 0; {
+		if e := elements.Next(); !feed {
+			return slices.Clone(e.Next().Bytes)
+		} else if string(e.Bytes) == "last-generated-id" {
+			return slices.Clone(elements.Next().Bytes)
+		}
+	}
+	return []byte("0")
+}
+
+// NoSuchKey reports whether a reply is that error, which is no failure for PinIDs.
+func NoSuchKey(reply []byte) bool { return string(reply) == "-"+string(errNoSuchKey)+"\r\n" }
 
 // Unmet reports whether a program is in mode Ready, and its reply says that nobody can be served.
 func (p *Program) Unmet(reply []byte) bool { return p.Mode == Ready && string(reply) == ":0\r\n" }

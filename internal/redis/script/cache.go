@@ -46,7 +46,7 @@ func (c *Cache) find(in func(*generation) *Script) *Script {
 }
 
 // compiling is held for a long source, which can take tens of megabytes to compile.
-var compiling sync.Mutex
+var compiling = make(quota, 1)
 
 // Load is Find, but compiles a script that is missing. Its error is a reply, code first.
 func (c *Cache) Load(source []byte) (s *Script, err error) {
@@ -54,8 +54,10 @@ func (c *Cache) Load(source []byte) (s *Script, err error) {
 		return s, nil
 	}
 	if c == &Compiled && isLong(source) {
-		compiling.Lock()
-		defer compiling.Unlock()
+		if !compiling.take(MaxWait) {
+			return nil, ErrBusy
+		}
+		defer compiling.leave()
 		if s = c.Find(source); s != nil {
 			return s, nil
 		}

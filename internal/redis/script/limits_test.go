@@ -40,7 +40,7 @@ func countChecks(source string) int {
 		local chunk = ...
 		chunk(second, setmetatable({}, {__concat = second, __pow = second}))()
 		return n`))
-	n, _ := must(state.CallOne(driver.Value(), must(state.LoadString("test", must(metered("test", source)))).Value())).AsNumber()
+	n, _ := must(state.CallOne(driver.Value(), must(state.LoadString("test", metered(source, false))).Value())).AsNumber()
 	return int(n)
 }
 
@@ -167,4 +167,44 @@ func TestOnePartitionsRunawaysRestNoOtherPartition(t *testing.T) {
 	if !slices.Equal(got, []bool{true, true, true, false}) {
 		t.Errorf("after three runaways in one partition, and one in a second: %v", got)
 	}
+}
+
+// Each call would take minutes if nothing stopped it.
+func TestNoLibraryCallOutrunsTheLimit(t *testing.T) {
+	const many = "local s, t = ('0'):rep(2^23), {} for i = 1, 7900 do t[i] = s end "
+	for _, source := range []string{
+		many + "math.max(unpack(t))", many + "math.min(unpack(t))", many + "bit.bor(unpack(t))", many + "string.char(unpack(t))",
+		many + "struct.pack(('i'):rep(#t), unpack(t))", many + "table.sort(t, math.ldexp)", many + "table.foreachi(t, function(_, s) math.abs(s) end)",
+		"for i = 1, 30 do loadstring('local a return a' .. (' or a'):rep(50000)) end",
+	} {
+		ended := make(chan struct{})
+		go func() {
+			defer close(ended)
+			_, _ = run(t, source, false)
+		}()
+		select {
+		case <-ended:
+		case <-time.After(30 * MaxTime):
+			t.Fatalf("%s is still running", source)
+		}
+	}
+}
+
+func TestTheCompilerObeysTheLimit(t *testing.T) {
+	if _, err := compile("local a return a" + strings.Repeat(" or a", 52_000)); !errors.Is(err, ErrTime) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestAJoinNeverTakesMoreThanTheBudgetWasCharged(t *testing.T) {
+	for _, join := range []string{"s .. s .. s", "'' .. s .. t.s .. s .. t['s']", "loadstring('return ... .. ... .. ...')(s)"} {
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		_, err := run(t, "local s = ('x'):rep(30 * 2^20) local t = {s = s} return #("+join+")", false)
+		runtime.ReadMemStats(&after)
+		if bytes := after.TotalAlloc - before.TotalAlloc; err == nil || bytes > PeakBytes {
+			t.Errorf("%s took %d MiB, and ended with %v", join, bytes>>20, err)
+		}
+	}
+	expect(t, "local s = ('x'):rep(5 * 2^20) return #s .. '/' .. #(s .. 1 .. s) .. tostring(s == s .. '')", "5242880/10485761true")
 }

@@ -1,12 +1,9 @@
 package script
 
 import (
-	"errors"
 	"fmt"
 	"strconv"
 	"strings"
-
-	lua "github.com/mmcdole/lunar"
 )
 
 // The interpreter can only be stopped by a timer, which fires late on a busy machine. It looks at that
@@ -19,34 +16,29 @@ import (
 //     That also splits a long a..b..c, which would be allocated whole before the heap is measured.
 //
 // A return also notes its line in pass, for errors: "return redis.call()" leaves no frame that has it.
+// And a ^ b becomes pass(a) ^ b, which is the only way to replace the interpreter's own power.
 const (
 	costPerCheck = 32
 	concatCost   = 8 // any other operator costs 1
-	// concatsPerCheck makes one allocation at most three times the heap's limit.
+	// concatsPerCheck makes one allocation at most three times the small heap's limit.
 	concatsPerCheck = 2
 )
 
-// metered returns a chunk that takes tick and pass, and returns the source as a function.
-// Lines keep their numbers.
-func metered(name, source string) (string, error) {
-	if strings.HasPrefix(source, "\x1b") {
-		return "", errors.New("binary chunks are not allowed")
-	}
-	if _, err := lua.Compile(name, source); err != nil { // so the rest may take its syntax for granted
-		return "", err
-	}
+// metered returns a chunk that takes tick and pass, and returns a well-formed source as a function.
+// Lines keep their numbers. For the large heap, a .. b also becomes pass(a) .. b, which checks the size of a long result first.
+func metered(source string, large bool) string {
 	tick := "_hs"
 	for strings.Contains(source, tick) { // no script may shadow these names
 		tick = "_" + sha1Hex(tick + source)[:8]
 	}
-	m := meter{tick: tick, pass: tick + "p", turns: tick + "n", line: 1, scopes: make([]scope, 1)}
+	m := meter{tick: tick, pass: tick + "p", turns: tick + "n", large: large, line: 1, scopes: make([]scope, 1)}
 	m.add("local " + m.tick + "," + m.pass + "=... local " + m.turns + "=0 return function(...) ")
 	for source != "" {
 		token := source[:tokenSize(source)]
 		source = source[len(token):]
 		m.take(token, source)
 	}
-	return strings.Join(m.out, "") + "\nend", nil
+	return strings.Join(m.out, "") + "\nend"
 }
 
 // A meter copies a source, and adds the checks.
@@ -55,6 +47,8 @@ type meter struct {
 	out               []string
 	scopes            []scope
 	line, colons      int
+	large             bool
+	last              string // of the tokens
 	// cost is that of all operators so far, and unchecked the most that any path has had since its last check.
 	cost, unchecked int
 	// These describe what has just been read.
@@ -71,6 +65,9 @@ type scope struct {
 	// that jump ahead in the current expression, and in the block.
 	pastOperands, pastStatements int
 	concats                      int // in the current expression
+	// operand is the index in out at which the latest one began. It is numeric if an operator makes a number of it.
+	operand int
+	numeric bool
 }
 
 func (m *meter) add(text string) { m.out = append(m.out, text) }
@@ -93,9 +90,15 @@ func (m *meter) take(token, rest string) {
 	if token == "return" {
 		m.add(" " + m.pass + "[1]=" + strconv.Itoa(m.line) + " ")
 	}
+	if s := m.scope(); token == "^" || token == ".." && m.large && !s.numeric {
+		m.out[s.operand] = " " + m.pass + "(" + m.out[s.operand]
+		m.add("," + strconv.FormatBool(token == "^") + ")")
+	} else if m.last != "." && m.last != ":" && m.last != "function" && (!m.operand || isWordByte(token[0])) {
+		s.operand, s.numeric = len(m.out), len(m.last) == 1 && strings.Contains("#+-*/%^", m.last)
+	}
 	m.add(token)
 	m.follow(token, rest)
-	m.operand = endsOperand(token)
+	m.operand, m.last = endsOperand(token), token
 }
 
 // follow adds what comes after a token.
@@ -201,10 +204,21 @@ func endsOperand(token string) bool {
 }
 
 func skipBlanks(source string) string {
-	for source = strings.TrimSpace(source); strings.HasPrefix(source, "--"); source = strings.TrimSpace(source) {
+	for source != "" && (source[0] <= ' ' || strings.HasPrefix(source, "--")) {
 		source = source[tokenSize(source):]
 	}
 	return source
+}
+
+// countTokens counts those of a source that pass a test.
+func countTokens(source string, test func(token string) bool) (n int) {
+	for source != "" {
+		token := source[:tokenSize(source)]
+		if source = source[len(token):]; test(token) {
+			n++
+		}
+	}
+	return n
 }
 
 // tokenSize measures the first token, comment or blank of well-formed Lua.

@@ -1,7 +1,7 @@
 -- The prelude builds the sandbox, once for each interpreter. Scripts never see the real globals or
 -- libraries, only empty tables that read through to them. Nothing here keeps what a script gave it.
 -- luacheck: std lua51, globals string table math, read globals gcinfo
-local go, redis, cjson, bit, struct = ...
+local go, redis, cjson, bit, struct, c_math = ...
 
 local error, next, rawget, select, tonumber, type, unpack = error, next, rawget, select, tonumber, type, unpack
 local tick, reserve, before_match = go.tick, go.reserve, go.before_match
@@ -38,7 +38,7 @@ end
 local sandbox = view(globals)
 getmetatable("").__metatable = view({ __index = view(string) })
 
-local harmless = "assert error getmetatable ipairs next rawequal rawget select tonumber tostring type unpack xpcall"
+local harmless = "assert error getmetatable ipairs next rawequal rawget select tostring type unpack xpcall"
 for name in (harmless .. " _VERSION"):gmatch("%S+") do
   globals[name] = _G[name]
 end
@@ -198,13 +198,53 @@ local function less(a, b)
 end
 
 function table.sort(t, order)
-  if order == nil and type(t) == "table" and (#t > 64 or size(t[1]) > 1024) then
+  if order == nil and type(t) == "table" and (#t > 64 or type(t[1]) == "string") then
     order = less
   end
   return sort(t, order)
 end
 
+local char = string.char
+
+function string.char(...)
+  go.weigh(...)
+  return char(...)
+end
+
+-- Numbers
+
 math.random, math.randomseed = go.random, go.randomseed
+for name, replacement in pairs(c_math) do
+  math[name] = replacement
+end
+
+function globals.tonumber(...)
+  return tonumber(...) or go.tonumber(...)
+end
+
+local as_base = {
+  __pow = function(box, exponent)
+    if tonumber(exponent) then
+      return (math.pow(box[1], exponent))
+    end
+    return box[1] ^ exponent
+  end,
+}
+
+local as_prefix = {
+  __concat = function(box, rest)
+    reserve(#box[1] + size(rest))
+    return box[1] .. rest
+  end,
+}
+
+-- left boxes the left operand of a power or a concatenation, if the operator is not to be the interpreter's own.
+local function left(_, value, power)
+  if power then
+    return tonumber(value) and setmetatable({ value }, as_base) or value
+  end
+  return size(value) > 65536 and setmetatable({ value }, as_prefix) or value
+end
 
 -- The collector's settings would outlive the script.
 function globals.collectgarbage(option)
@@ -218,7 +258,7 @@ local function second(_, operand)
   tick()
   return operand
 end
-local pass = setmetatable({ 0 }, { __concat = second, __pow = second })
+local pass = setmetatable({ 0 }, { __concat = second, __pow = second, __call = left })
 
 local function prepare(chunk)
   return setfenv(chunk, sandbox)(tick, pass)
@@ -226,10 +266,7 @@ end
 
 function globals.loadstring(source, name)
   name = name or source
-  local chunk, problem = go.meter(source, name)
-  if chunk then
-    chunk, problem = loadstring(chunk, name)
-  end
+  local chunk, problem = go.compile(source, name)
   if not chunk then
     return nil, problem
   end

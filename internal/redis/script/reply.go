@@ -164,5 +164,5 @@ func appendNumber(b []byte, n float64) []byte {
 	case size >= 1e-6 && size < 1<<62:
 		return strconv.AppendFloat(b, n, 'f', -1, 64)
 	}
-	return strconv.AppendFloat(b, n, 'e', -1, 64)
+	return append(b, strings.Replace(strconv.FormatFloat(n, 'e', -1, 64), "e-0", "e-", 1)...)
 }

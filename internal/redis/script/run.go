@@ -18,7 +18,9 @@ import (
 // Limits on one run.
 const (
 	// MaxTime includes the commands that the script calls.
-	MaxTime = 500 * time.Millisecond
+	MaxTime = 1200 * time.Millisecond
+	// MaxWait is how long a request may wait for another script before it begins, and still be answered in time.
+	MaxWait = 250 * time.Millisecond
 	// MaxHeapBytes bounds what a script holds, and separately a value that it converts.
 	MaxHeapBytes = 32 << 20
 
@@ -77,6 +79,8 @@ type Call struct {
 	Patience time.Duration
 	// Partition, unless nil, says that a call which gets ErrBusy is made again, and tells it from others.
 	Partition []byte
+
+	spent time.Duration // in a run with the small heap
 }
 
 // Run runs the script, and hands its reply to use, which must not keep it. The script's own errors
@@ -101,6 +105,7 @@ func (s *Script) runSmall(call Call, use func(*Reply)) error {
 		machines.Put(m)
 	}
 	if errors.Is(err, ErrMemory) && !call.Brief {
+		call.spent = took
 		return s.runLarge(call, use)
 	}
 	return err
@@ -202,7 +207,7 @@ func newMachine(heapBytes int) *machine {
 	}
 	results := must(state.Call(must(state.LoadPrototype(prelude())).Value(),
 		table(m.guards(), m.tapeFunctions(), m.replyFunctions(), m.hostFunctions(), m.jsonFunctions(), m.msgpackFunctions()),
-		table(m.redisLibrary()), table(m.jsonSettings()), table(bitLibrary), table(m.structLibrary())))
+		table(m.redisLibrary()), table(m.jsonSettings()), table(m.weighed(bitLibrary)), table(m.weighed(m.structLibrary())), table(m.weighed(mathLibrary))))
 	m.entry, m.prepare, m.null = results[0], results[1], results[2]
 	m.pass, _ = results[3].AsTable()
 	return m
@@ -222,15 +227,20 @@ func (m *machine) run(s *Script, call Call) (took time.Duration, err error) {
 	}()
 	function, ok := m.functions[s]
 	if !ok {
+		code := s.code
+		if started := time.Now().Add(-call.spent); m.heapBytes == MaxHeapBytes {
+			code = s.largeCode(started.Add(MaxTime))
+			call.spent = time.Since(started)
+		}
 		if m.codeBytes += s.codeBytes; s.codeBytes > m.heapBytes/2 {
 			return 0, ErrMemory
 		}
-		if function, err = m.state.CallOne(m.prepare, must(m.state.LoadPrototype(s.code)).Value()); err != nil {
+		if function, err = m.state.CallOne(m.prepare, must(m.state.LoadPrototype(code)).Value()); err != nil {
 			return 0, ErrMemory // with what earlier scripts have left
 		}
 		m.functions[s] = function
 	}
-	m.current = current{Call: call, script: s, started: time.Now(), json: defaultJSON}
+	m.current = current{Call: call, script: s, started: time.Now().Add(-call.spent), json: defaultJSON}
 	check(m.pass.RawSetInt(1, lua.Number(1)))
 	m.random.Seed(call.Seed, 0)
 	for _, words := range [][][]byte{call.Keys, call.Args} {
@@ -243,7 +253,7 @@ func (m *machine) run(s *Script, call Call) (took time.Duration, err error) {
 	if m.Brief {
 		m.timer.Reset(briefBackstop)
 	} else {
-		m.timer.Reset(MaxTime)
+		m.timer.Reset(MaxTime - call.spent)
 	}
 	err = m.state.CallDiscard(m.entry, function)
 	var failure *lua.Error
@@ -322,6 +332,16 @@ func (m *machine) guards() functions {
 			m.reserve(f, numberArg(f, 0))
 			return f.Return()
 		},
+		"weigh": func(f lua.Frame) lua.Outcome {
+			m.weigh(f)
+			return f.Return()
+		},
+		"tonumber": func(f lua.Frame) lua.Outcome {
+			if n, ok := toNumber(f, 0); ok && intArg(f, 1, 10) == 10 {
+				return f.ReturnNumber(n)
+			}
+			return f.ReturnNil()
+		},
 		"index": func(f lua.Frame) lua.Outcome { return f.ReturnNumber(float64(int32(truncate(numberArg(f, 0))))) },
 		"reserve_format": func(f lua.Frame) lua.Outcome {
 			const fieldBytes = 512 // the longest that a number or a padding gets
@@ -338,18 +358,25 @@ func (m *machine) guards() functions {
 			return f.Return()
 		},
 		"before_match": m.beforeMatch,
-		"meter": func(f lua.Frame) lua.Outcome {
+		"compile": func(f lua.Frame) lua.Outcome {
 			source := stringArg(f, 0)
 			if len(source) > MaxSourceBytes {
 				return f.ReturnValues(lua.Nil(), lua.String("chunk is too long"))
 			}
 			const bytesPerSourceByte = 100 // so that a brief run compiles as little as SlowToLoad allows
 			m.reserve(f, float64(bytesPerSourceByte*len(source)))
-			chunk, err := metered(stringArg(f, 1), source)
-			if err != nil {
+			if isLong([]byte(source)) {
+				m.prolong(f)
+			}
+			code, err := compileMetered(stringArg(f, 1), source, m.heapBytes == MaxHeapBytes, m.started.Add(MaxTime))
+			if m.tick(f); err != nil {
 				return f.ReturnValues(lua.Nil(), lua.String(err.Error()))
 			}
-			return f.ReturnString(chunk)
+			chunk, err := m.state.LoadPrototype(code)
+			if err != nil {
+				m.stop(f, ErrMemory)
+			}
+			return f.ReturnValues(chunk.Value())
 		},
 	}
 }
@@ -392,7 +419,7 @@ func (m *machine) beforeMatch(f lua.Frame) lua.Outcome {
 }
 
 func numberArg(f lua.Frame, i int) float64 {
-	n, ok := f.CoerceNumber(i)
+	n, ok := toNumber(f, i)
 	if !ok {
 		f.ThrowArgTypeError(i, lua.NumberKind)
 	}

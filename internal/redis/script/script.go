@@ -9,8 +9,10 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"io"
 	"runtime"
 	"strings"
+	"time"
 
 	lua "github.com/mmcdole/lunar"
 )
@@ -53,28 +55,63 @@ func compile(source string) (_ *Script, err error) {
 	if err != nil {
 		return nil, err
 	}
-	if body, err = metered("@"+sourceName, body); err == nil {
-		s.code, err = lua.Compile("@"+sourceName, body)
-	}
-	if err != nil {
+	if s.code, err = compileMetered("@"+sourceName, body, false, time.Now().Add(MaxTime)); errors.Is(err, ErrTime) {
+		return nil, ErrTime
+	} else if err != nil {
 		return nil, fmt.Errorf("ERR Error compiling script (new function): %w", err)
 	}
 	scale := must(lua.New(lua.Options{}))
 	loaded := must(scale.LoadPrototype(s.code))
 	s.codeBytes = int(must(scale.HeapBytes()))
 	runtime.KeepAlive(loaded)
-	s.Packed, s.NamesSend = s.pack(), namesSend(body)
+	s.Packed, s.NamesSend = s.pack(), countTokens(body, namesSend) > 0
 	return s, nil
 }
 
-func namesSend(source string) bool {
-	for source != "" {
-		token := source[:tokenSize(source)]
-		if source = source[len(token):]; strings.Contains(`"'[`, token[:1]) && strings.Contains(strings.ToLower(token), "hs.send") {
-			return true
-		}
+// largeCode returns the script as it is to run in the large heap. That is too rare to be worth keeping.
+func (s *Script) largeCode(deadline time.Time) *lua.Prototype {
+	body, _ := new(Script).cutShebang(string(s.Source))
+	if code, err := compileMetered("@"+sourceName, body, true, deadline); err == nil {
+		return code
 	}
-	return false
+	return s.code // its further checks have taken it past a limit of the compiler's
+}
+
+// compileMetered fails with ErrTime after a deadline. The compiler's time grows with the square of a chain of jumps.
+func compileMetered(name, source string, large bool, deadline time.Time) (*lua.Prototype, error) {
+	const maxGotos = 4096 // which it resolves in one go
+	if strings.HasPrefix(source, "\x1b") {
+		return nil, errors.New("binary chunks are not allowed")
+	} else if countTokens(source, func(token string) bool { return token == "goto" }) > maxGotos {
+		return nil, fmt.Errorf("more than %d gotos", maxGotos)
+	}
+	state := must(lua.New(lua.Options{}))
+	function, err := state.Load(name, timedReader{strings.NewReader(source), deadline})
+	if err == nil {
+		function, err = state.Load(name, timedReader{strings.NewReader(metered(source, large)), deadline})
+	}
+	if err != nil {
+		return nil, err
+	}
+	return function.Prototype(), nil
+}
+
+// A timedReader gives the compiler a little at a time.
+type timedReader struct {
+	source   io.Reader
+	deadline time.Time
+}
+
+func (r timedReader) Read(b []byte) (int, error) {
+	const stepBytes = 256
+	if time.Now().After(r.deadline) {
+		return 0, ErrTime
+	}
+	return r.source.Read(b[:min(len(b), stepBytes)])
+}
+
+func namesSend(token string) bool {
+	return strings.Contains(`"'[`, token[:1]) && strings.Contains(strings.ToLower(token), "hs.send")
 }
 
 // cutShebang reads a first line such as "#!lua flags=no-writes", and leaves it empty.

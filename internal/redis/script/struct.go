@@ -157,7 +157,11 @@ func (m *machine) unpackStruct(f lua.Frame) lua.Outcome {
 		if l.code == 'c' && l.size == 0 { // the number before it is its size
 			n, ok := 0.0, false
 			if last := len(values) - 1; last >= 0 {
-				n, ok = values[last].AsNumber()
+				if n, ok = values[last].AsNumber(); !ok {
+					text, _ := values[last].AsString()
+					size, err := strconv.Atoi(strings.TrimSpace(text))
+					n, ok = float64(size), err == nil
+				}
 				values = values[:last]
 			}
 			if !ok {

@@ -25,7 +25,7 @@ func (c *conn) executeBlocking(name []byte, spec *command.Spec, args [][]byte) {
 	pinned := command.PinIDs(args, func(read [][]byte) (reply []byte, ok bool) {
 		ok = c.attempt(name, command.Lookup(read[0]), read, func(result *call.Result) bool {
 			reply = append(reply, result.Reply...)
-			return !result.Failed()
+			return !result.Failed() || command.NoSuchKey(result.Reply)
 		})
 		return reply, ok
 	})

@@ -73,3 +73,23 @@ func TestWorkersCallsAreMarked(t *testing.T) {
 		}
 	}
 }
+
+func TestAWaitForAFeedThatIsNotThereYetEndsInNil(t *testing.T) {
+	t.Parallel()
+	startRig(t, nil).dial().play("XREAD BLOCK 1 STREAMS feed:{f:0} $ -> nil")
+}
+
+func TestALimitedUserLearnsNothingOfOtherKeys(t *testing.T) {
+	t.Parallel()
+	startRig(t, func(o *Options, _ *limits) {
+		list := testUserList(t)
+		for i := range list {
+			list[i].Keys = map[string][][]byte{"reader": {[]byte("cart:*")}, "default": {[]byte("*")}}[list[i].Name]
+		}
+		o.Users = usersOf(t, list...)
+	}).dial().play(`
+		AUTH reader reader-secret -> OK
+		DBSIZE -> -NOPERM…
+		INFO keyspace -> -NOPERM…
+		INFO -> …keys=-1…`)
+}

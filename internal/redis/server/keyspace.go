@@ -51,7 +51,11 @@ func (c *conn) countKeys() (keycount.Count, error) {
 // for that. So a count that is not known is an error for a client that names the section, and -1 for any other.
 func (c *conn) keyspaceSection(named bool) (_ resp.Fields, err error) {
 	var total keyspace.Count
-	if named {
+	if denied := c.user.Keys.CheckCount(); denied != nil && named {
+		return nil, denied
+	} else if denied != nil {
+		total.Cause = denied.Error()
+	} else if named {
 		total.Count, err = c.countKeys()
 	} else {
 		total = c.server.keyspace.InPassing(c.countedShards(), c.block)

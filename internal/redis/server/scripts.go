@@ -31,7 +31,7 @@ func (c *conn) resolveScript(spec *command.Spec, args [][]byte) (*command.Spec, 
 	if err != nil {
 		return spec, err
 	}
-	if args[0], args[1] = evalName, c.user.Keys.Bind(s.Packed); s.NoWrites || spec.Flags&command.Write == 0 {
+	if args[0], args[1] = evalName, c.user.Keys.Of(c.user.Name).Bind(s.Packed); s.NoWrites || spec.Flags&command.Write == 0 {
 		args[0] = evalReadOnlyName
 	}
 	return command.Lookup(args[0]), nil
@@ -89,7 +89,7 @@ func (c *conn) firstKey(s *script.Script, args [][]byte) (key []byte, err error)
 			case locating <- struct{}{}:
 				defer func() { <-locating }()
 				key, err = command.FirstKey(s, args, now, false)
-			case <-time.After(script.MaxTime):
+			case <-time.After(script.MaxWait):
 				err = refusal(tryAgain + "overloaded: other long scripts that declare no keys are running")
 			}
 		})

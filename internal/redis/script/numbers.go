@@ -1,0 +1,97 @@
+package script
+
+import (
+	"errors"
+	"math"
+	"strconv"
+	"strings"
+
+	lua "github.com/mmcdole/lunar"
+)
+
+// mathLibrary has the functions in which the interpreter's own differ from C's.
+var mathLibrary = functions{
+	"abs":   ofNumber(math.Abs),
+	"floor": ofNumber(math.Floor),
+	"ceil":  ofNumber(math.Ceil),
+	"max":   choosing(func(best, x float64) bool { return x > best }),
+	"min":   choosing(func(best, x float64) bool { return x < best }),
+	"exp":   ofNumber(exp),
+	"log":   ofNumber(logTo(widen(1))),
+	"log10": ofNumber(logTo(ln10)),
+	"sin":   ofNumber(ofAngle(func(sin, _ wide) wide { return sin })),
+	"cos":   ofNumber(ofAngle(func(_, cos wide) wide { return cos })),
+	"tan":   ofNumber(ofAngle(wide.over)),
+	"asin":  ofNumber(func(x float64) float64 { return angle(widen(x), otherSide(x)) }),
+	"acos":  ofNumber(func(x float64) float64 { return angle(otherSide(x), widen(x)) }),
+	"atan":  ofNumber(func(x float64) float64 { return angle(widen(x), widen(1)) }),
+	"atan2": func(f lua.Frame) lua.Outcome {
+		return f.ReturnNumber(angle(widen(numberArg(f, 0)), widen(numberArg(f, 1))))
+	},
+	"pow": func(f lua.Frame) lua.Outcome { return f.ReturnNumber(pow(numberArg(f, 0), numberArg(f, 1))) },
+}
+
+func ofNumber(op func(float64) float64) lua.NativeFunc {
+	return func(f lua.Frame) lua.Outcome { return f.ReturnNumber(op(numberArg(f, 0))) }
+}
+
+func choosing(better func(best, x float64) bool) lua.NativeFunc {
+	return func(f lua.Frame) lua.Outcome {
+		best := numberArg(f, 0)
+		for i := 1; i < f.ArgumentCount(); i++ {
+			if x := numberArg(f, i); better(best, x) {
+				best = x
+			}
+		}
+		return f.ReturnNumber(best)
+	}
+}
+
+// toNumber converts an argument as C's strtod does. The interpreter lacks hexadecimal fractions,
+// and the names of what is not finite, though ZSCORE gives those.
+func toNumber(f lua.Frame, i int) (float64, bool) {
+	if n, ok := f.CoerceNumber(i); ok {
+		return n, true
+	}
+	text, _ := f.String(i)
+	text = strings.Trim(text, " \t\n\v\f\r")
+	unsigned := text
+	if text != "" && (text[0] == '+' || text[0] == '-') {
+		unsigned = text[1:]
+	}
+	switch start := strings.ToLower(unsigned[:min(len(unsigned), 2)]); {
+	case strings.EqualFold(unsigned, "nan"):
+		return math.NaN(), true
+	case start != "in" && start != "0x" || strings.Contains(text, "_"):
+		return 0, false
+	case start == "0x" && !strings.ContainsAny(text, "pP"):
+		text += "p0"
+	}
+	n, err := strconv.ParseFloat(text, 64)
+	return n, err == nil || errors.Is(err, strconv.ErrRange)
+}
+
+// weighed guards functions that convert any number of arguments, each of which may be one long numeral.
+// Nothing could stop them meanwhile.
+func (m *machine) weighed(library functions) functions {
+	guarded := functions{}
+	for name, function := range library {
+		guarded[name] = func(f lua.Frame) lua.Outcome {
+			m.weigh(f)
+			return function(f)
+		}
+	}
+	return guarded
+}
+
+func (m *machine) weigh(f lua.Frame) {
+	const slightBytes = 1 << 10
+	bytes := 0
+	for i := range f.ArgumentCount() {
+		text, _ := f.String(i)
+		bytes += len(text)
+	}
+	if bytes > slightBytes {
+		m.reserve(f, float64(bytes))
+	}
+}

@@ -1,0 +1,11 @@
+# `tonumber('inf')` was nil
+
+A model found it, testing scripts, with `test/faults/scripts/tonumber_of_an_infinite_score.py`. A script that only raises scores took an infinite one for a missing member, and lowered it.
+
+**Cause.** The interpreter leaves out the parts of C's `strtod` that it thinks unportable: `inf`, `nan` and hexadecimal fractions.
+
+**Fix.** `tonumber` and Homestead's own library functions read those. Arithmetic on such a string, with no `tonumber`, still gives an error. A metamethod of strings could cure that, but every other such error would lose the name of its variable.
+
+Two lesser differences went with it: `1e-7` reached a command as `1e-07`, and `struct.unpack` took no size from a string.
+
+**Test.** `TestNumbersAreAsInC` in `internal/redis/script`.
