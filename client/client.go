@@ -88,12 +88,16 @@ type request struct {
 	args []any
 	// before, unless nil, is another that each attempt sends ahead of it.
 	before []any
+	// again, unless nil, takes its place after a failed attempt.
+	again []any
 	// patience, unless zero, is how long a reply may take.
 	patience time.Duration
 	// crossesRegions is set for writes and strong reads.
 	crossesRegions bool
 	// once is the ONCE id of a write, and empty for a read.
 	once string
+	// inDoubt says that an attempt under that id may have run.
+	inDoubt bool
 }
 
 // attempt sends a request once. A null reply is no error.
@@ -119,25 +123,32 @@ func (r *request) attempt(ctx context.Context, pool *redis.Client) (reply any, e
 // do sends a request until it gets an answer, or ctx ends.
 func (c *Client) do(ctx context.Context, r request) (any, error) {
 	var failure error
-	inDoubt := false
 	for backoff := firstBackoff; ctx.Err() == nil && c.closed.Err() == nil; backoff = min(2*backoff, maxBackoff) {
 		n := c.pick()
 		pool := n.quick
-		if failure != nil {
+		if failure != nil || r.inDoubt {
 			pool = n.retries
 		} else if r.crossesRegions {
 			pool = n.slow
 		}
 		var reply any
-		switch reply, failure = r.attempt(ctx, pool); {
+		began := time.Now()
+		reply, failure = r.attempt(ctx, pool)
+		if r.patience == 0 && time.Since(began) > slowReply {
+			n.region.probe(c.closed)
+		}
+		switch {
 		case failure == nil:
 			return reply, nil
-		case !retryable(failure) && inDoubt && !settles(failure):
+		case !retryable(failure) && r.inDoubt && !settles(failure):
 			return nil, &UnknownError{ID: r.once, Cause: failure}
 		case !retryable(failure):
 			return nil, typed(failure)
 		}
-		inDoubt = inDoubt || r.once != "" && mayHaveRun(failure)
+		r.inDoubt = r.inDoubt || r.once != "" && mayHaveRun(failure)
+		if r.again != nil {
+			r.args = r.again
+		}
 		// A refusal may concern just one partition, and a caller's deadline may be too short for any node.
 		if !over(ctx) && (silent(failure) || turnedAway(failure)) {
 			n.down.Store(true)
@@ -152,18 +163,20 @@ func (c *Client) do(ctx context.Context, r request) (any, error) {
 	if failure != nil {
 		stopped = fmt.Errorf("%w, after: %w", stopped, failure)
 	}
-	if inDoubt {
+	if r.inDoubt {
 		return nil, &UnknownError{ID: r.once, Cause: stopped}
 	}
 	return nil, fmt.Errorf("%w: %w", ErrUnavailable, stopped)
 }
 
-// pick returns a working node of the nearest region that has one. If none is
-// known to work, any may be the first to recover.
+// pick returns a working node of the nearest region that serves for itself, or else one that
+// passes requests on. If none is known to work, any may be the first to recover.
 func (c *Client) pick() *node {
-	for _, r := range c.regions {
-		if n := r.pick(); n != nil {
-			return n
+	for _, passingOn := range []bool{false, true} {
+		for _, r := range c.regions {
+			if n := r.pick(passingOn); n != nil {
+				return n
+			}
 		}
 	}
 	nodes := c.regions[rand.N(len(c.regions))].nodes

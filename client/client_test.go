@@ -20,9 +20,9 @@ const (
 	hangUp  = ""
 )
 
-// fakeRegion serves one node, whose HS.DO requests go to answer. Probes succeed
+// fakeRegion serves one node, whose HS.DO requests go to answer, as do any others that are named. Probes succeed
 // unless answer refuses them too.
-func fakeRegion(t *testing.T, name string, answer func(words []string) string) Region {
+func fakeRegion(t *testing.T, name string, answer func(words []string) string, others ...string) Region {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
@@ -30,13 +30,13 @@ func fakeRegion(t *testing.T, name string, answer func(words []string) string) R
 	t.Cleanup(func() { _ = listener.Close() })
 	go func() {
 		for socket, err := listener.Accept(); err == nil; socket, err = listener.Accept() {
-			go serve(socket, answer)
+			go serve(socket, answer, others...)
 		}
 	}()
 	return Region{name, []string{listener.Addr().String()}}
 }
 
-func serve(socket net.Conn, answer func([]string) string) {
+func serve(socket net.Conn, answer func([]string) string, others ...string) {
 	defer func() { _ = socket.Close() }()
 	buffer := make([]byte, 4096)
 	for {
@@ -50,7 +50,7 @@ func serve(socket net.Conn, answer func([]string) string) {
 			words = append(words, string(word.Bytes))
 		}
 		reply := "-ERR unknown command\r\n"
-		if words[0] == "HS.DO" {
+		if words[0] == "HS.DO" || slices.Contains(others, words[0]) {
 			reply = answer(words)
 		}
 		if _, err := socket.Write([]byte(reply)); err != nil || reply == hangUp {

@@ -8,6 +8,7 @@ import (
 	"log"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 
@@ -80,5 +81,27 @@ func TestAReadRefusesWrites(t *testing.T) {
 	}
 	if _, err := session.ReadStrong(t.Context(), key, client.RequireMissing(key)); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestAStoredErrorSettlesADoubt(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it needs a cluster")
+	}
+	store, err := client.New(client.Options{Regions: nearestFirst("us-west")})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _ = store.Close() }()
+	for _, key := range []string{"{us-west/grace}", "{eu-north/grace}", "{us-west/grace}", "{eu-north/grace}"} {
+		const id = "go:of-an-unknown-write"
+		_, err := store.Session("").WriteOnce(t.Context(), key, id, client.Command{"EVALSHA", strings.Repeat("0", 40), "1", key})
+		if _, unknown := errors.AsType[*client.UnknownError](err); !unknown {
+			t.Errorf("a missing script gave %v", err)
+		}
+		_, err = store.Session("").WriteOnce(t.Context(), key, id, client.Command{"SET", key, "text"}, client.Command{"INCR", key})
+		if err == nil || err.Error() != "homestead: ERR value is not an integer or out of range" {
+			t.Errorf("a failed write gave %v", err)
+		}
 	}
 }

@@ -113,9 +113,22 @@ func TestAWriteStaysUnknownUntilTheClusterAnswersForIt(t *testing.T) {
 		doubt, _ := errors.AsType[*UnknownError](first)
 		for _, ctx := range []context.Context{ended, t.Context()} {
 			_, err := settler.Session("").WriteOnce(ctx, "k", doubt.ID, increment)
-			if _, unknown := errors.AsType[*UnknownError](err); !unknown || evades(err) {
+			if _, unknown := errors.AsType[*UnknownError](err); !unknown || errors.Is(err, ErrUnavailable) || errors.Is(err, ErrBadToken) || errors.Is(err, ErrDiskFull) {
 				t.Errorf("settling %s gave %v", doubt.ID, err)
 			}
+		}
+	}
+}
+
+func TestAnErrorFromBeforeTheHomeSettlesNoEarlierCall(t *testing.T) {
+	for reply, settled := range map[string]bool{
+		"NOSCRIPT No matching script.": false, "WRONGPASS invalid": false, "NOAUTH required": false, "NOPERM no": false, "ERR stored value is damaged": false,
+		"STORED ERR value is not an integer": true, "STORED NOPERM from a script": true, "ABORTED a guard failed": true, "ERASED it has run": true,
+	} {
+		node := &script{replies: []string{"-" + reply + "\r\n"}}
+		_, err := connect(t, fakeRegion(t, "west", node.answer)).Session("").WriteOnce(t.Context(), "k", drawID(), increment)
+		if _, unknown := errors.AsType[*UnknownError](err); unknown == settled || code(err) == storedCode || code(err) == "" {
+			t.Errorf("%s gave %v", reply, err)
 		}
 	}
 }

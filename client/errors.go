@@ -8,7 +8,7 @@ import (
 	"github.com/redis/go-redis/v9"
 )
 
-// Errors to test for with errors.Is. Each means that nothing was written.
+// Errors to test for with errors.Is. Each but ErrErased means that nothing was written.
 var (
 	// ErrAborted means that a guard failed.
 	ErrAborted = errors.New("homestead: a guard failed")
@@ -71,7 +71,19 @@ func code(err error) string {
 	return strings.TrimSuffix(word, ":")
 }
 
+// storedCode is put before an error that is the outcome of a ONCE id, on the connections for retries.
+const storedCode = "STORED"
+
+// A storedError is such an error without that code. It is a redis.Error.
+type storedError string
+
+func (e storedError) Error() string { return string(e) }
+func (storedError) RedisError()     {}
+
 func typed(err error) error {
+	if outcome, stored := strings.CutPrefix(err.Error(), storedCode+" "); stored {
+		err = storedError(outcome)
+	}
 	for prefix, known := range errorsByPrefix {
 		if strings.HasPrefix(err.Error(), prefix) {
 			return fmt.Errorf("%w: %w", known, err)
@@ -102,10 +114,5 @@ func mayHaveRun(err error) bool {
 // too. Any other may have come before the id was looked at.
 func settles(err error) bool {
 	known := typed(err)
-	return errors.Is(known, ErrAborted) || errors.Is(known, ErrIDReused)
-}
-
-// evades reports whether an error says that nothing was written, but only of the last call.
-func evades(err error) bool {
-	return errors.Is(err, ErrUnavailable) || errors.Is(err, ErrBadToken) || errors.Is(err, ErrDiskFull)
+	return code(err) == storedCode || errors.Is(known, ErrAborted) || errors.Is(known, ErrIDReused) || errors.Is(known, ErrErased)
 }

@@ -12,6 +12,7 @@ import (
 const (
 	batchChanges = 2000
 	blockTime    = 5 * time.Second
+	consumerName = "go"
 )
 
 // Send wraps a command for a Write. It commits with the write, and then runs exactly once
@@ -72,7 +73,7 @@ type Consumer struct {
 // partition's changes come in order. Changes count as done once handle has returned nil. If the process
 // stops before the cluster has heard of that, the next gets them again, in whichever region it runs.
 //
-// The error is ErrGap if the group has fallen behind what the feed retains.
+// The error is ErrGap if the group has fallen behind what the feed retains. To go on, see docs/feeds.md.
 func (c *Client) Consume(ctx context.Context, who Consumer, handle func(context.Context, []Change) error) error {
 	if who.Parts = max(who.Parts, 1); who.Part < 0 || who.Part >= who.Parts {
 		return fmt.Errorf("homestead: there is no part %d of %d", who.Part, who.Parts)
@@ -98,15 +99,23 @@ func (c *Client) consume(ctx context.Context, key, group string, handle func(con
 		return err
 	}
 	var done []any // an XACK, which shares the next read's trip
+	read := func(from string) []any {
+		return []any{"XREADGROUP", "GROUP", group, consumerName, "COUNT", batchChanges, "BLOCK", blockTime.Milliseconds(), "STREAMS", key, from}
+	}
 	for from, last := "0", int64(0); ; {
-		read := []any{"XREADGROUP", "GROUP", group, "go", "COUNT", batchChanges, "BLOCK", blockTime.Milliseconds(), "STREAMS", key, from}
-		reply, err := c.do(ctx, request{before: done, args: read, crossesRegions: true, patience: blockTime + replyTimeout})
+		reply, err := c.do(ctx, request{before: done, args: read(from), again: read("0"), crossesRegions: true, patience: blockTime + replyTimeout})
 		if err != nil {
 			return err
 		}
 		ids, changes := changesIn(reply)
+		inTurn := from == "0" || len(changes) > 0 && changes[0].Version == last+1
+		if !inTurn && len(changes) > 0 { // to read them again would be too late for the oldest that the feed retains
+			if inTurn, err = c.isFirstPending(ctx, key, group, ids[0]); err != nil {
+				return err
+			}
+		}
 		switch done = nil; {
-		case from == ">" && (len(changes) == 0 || changes[0].Version != last+1):
+		case !inTurn:
 			from = "0" // an attempt whose reply was lost may have taken earlier ones
 		case len(changes) == 0:
 			from = ">"
@@ -117,6 +126,11 @@ func (c *Client) consume(ctx context.Context, key, group string, handle func(con
 			done, last = append([]any{"XACK", key, group}, ids...), changes[len(changes)-1].Version
 		}
 	}
+}
+
+func (c *Client) isFirstPending(ctx context.Context, key, group string, id any) (bool, error) {
+	replies, err := c.Session("").ReadStrong(ctx, key, Command{"XPENDING", key, group, "-", "+", "1", consumerName})
+	return err == nil && element(element(replies[0].Val(), 0), 0) == id, err
 }
 
 // element returns nil unless a reply is a list that is long enough.

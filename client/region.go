@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -23,6 +24,8 @@ const (
 	// connection for a round trip between regions, so it is generous.
 	poolSize      = 256
 	probeInterval = 250 * time.Millisecond
+	// slowReply is less than a write takes if its node has to pass it to another region's cell.
+	slowReply = time.Second
 )
 
 type region struct {
@@ -41,7 +44,9 @@ type node struct {
 	// attempts nor probes share a pool with them.
 	retries, probes *redis.Client
 	down            atomic.Bool
-	probing         atomic.Bool
+	// passesOn says that its region does not serve for itself, so that its answers are slow.
+	passesOn atomic.Bool
+	probing  atomic.Bool
 }
 
 func newRegion(description Region, options Options) *region {
@@ -49,13 +54,26 @@ func newRegion(description Region, options Options) *region {
 	for _, addr := range description.Addrs {
 		r.nodes = append(r.nodes, &node{
 			region: r, quick: newPool(addr, options), slow: newPool(addr, options),
-			retries: newPool(addr, options), probes: newPool(addr, options),
+			retries: newPool(addr, options, markStored), probes: newPool(addr, options),
 		})
 	}
 	return r
 }
 
-func newPool(addr string, options Options) *redis.Client {
+// markStored has a connection mark stored errors. If its node refuses, as those of v0.7.0 do, they settle no doubt.
+func markStored(ctx context.Context, conn *redis.Conn) error {
+	if err := conn.Do(ctx, "HS.CLIENT", storedCode, "ON").Err(); code(err) != "ERR" || turnedAway(err) {
+		return err
+	}
+	return nil
+}
+
+func forbidMoves(ctx context.Context, conn *redis.Conn) error {
+	return conn.Do(ctx, "HS.CLIENT", "NOMOVE", "ON").Err()
+}
+
+// newPool takes the steps with which each connection begins.
+func newPool(addr string, options Options, steps ...func(context.Context, *redis.Conn) error) *redis.Client {
 	settings := &redis.Options{
 		Addr:      addr,
 		Username:  options.Username,
@@ -73,9 +91,15 @@ func newPool(addr string, options Options) *redis.Client {
 		MaintNotificationsConfig: &maintnotifications.Config{Mode: maintnotifications.ModeDisabled},
 	}
 	if options.NoMove {
-		settings.OnConnect = func(ctx context.Context, conn *redis.Conn) error {
-			return conn.Do(ctx, "HS.CLIENT", "NOMOVE", "ON").Err()
+		steps = append(steps, forbidMoves)
+	}
+	settings.OnConnect = func(ctx context.Context, conn *redis.Conn) error {
+		for _, step := range steps {
+			if err := step(ctx, conn); err != nil {
+				return err
+			}
 		}
+		return nil
 	}
 	dial := redis.NewDialer(settings)
 	settings.Dialer = func(ctx context.Context, network, addr string) (net.Conn, error) {
@@ -99,11 +123,11 @@ type checkable struct {
 
 func (c checkable) SyscallConn() (syscall.RawConn, error) { return c.socket.SyscallConn() }
 
-// pick returns a node that is not known to be down, or nil.
-func (r *region) pick() *node {
+// pick returns a node that is not known to be down, or nil. It takes one that passes requests on only if told to.
+func (r *region) pick(passingOn bool) *node {
 	first := rand.N(len(r.nodes))
 	for i := range r.nodes {
-		if n := r.nodes[(first+i)%len(r.nodes)]; !n.down.Load() {
+		if n := r.nodes[(first+i)%len(r.nodes)]; !n.down.Load() && (passingOn || !n.passesOn.Load()) {
 			return n
 		}
 	}
@@ -119,17 +143,28 @@ func (r *region) probe(ctx context.Context) {
 	}
 }
 
-// probe keeps the node out of use until it serves a read.
+// probe keeps the node out of use until it serves for itself.
 func (n *node) probe(ctx context.Context) {
-	key := n.region.probeKey
 	for ctx.Err() == nil {
-		err := n.probes.Do(ctx, "HS.DO", key, "READ", "bounded", "RUN", 2, "EXISTS", key).Err()
-		n.down.Store(err != nil && retryable(err))
+		down, passesOn := n.examine(ctx)
+		n.passesOn.Store(passesOn)
+		n.down.Store(down)
 		pause(ctx, probeInterval)
 		// A request may have marked the node down meanwhile, and left it to us.
 		n.probing.Store(false)
-		if !n.down.Load() || !n.probing.CompareAndSwap(false, true) {
+		if !n.down.Load() && !n.passesOn.Load() || !n.probing.CompareAndSwap(false, true) {
 			return
 		}
 	}
+}
+
+// examine asks the node for its own verdict, which every user may have. One of v0.7.0 gives none, and must serve a read.
+func (n *node) examine(ctx context.Context) (down, passesOn bool) {
+	verdict, err := n.probes.Info(ctx, "serving").Result()
+	if strings.Contains(verdict, "serving:") {
+		return strings.Contains(verdict, "serving_anywhere:0"), strings.Contains(verdict, "serving:0")
+	} else if key := n.region.probeKey; err == nil || !retryable(err) {
+		err = n.probes.Do(ctx, "HS.DO", key, "READ", "bounded", "RUN", 2, "EXISTS", key).Err()
+	}
+	return err != nil && retryable(err), false
 }

@@ -46,9 +46,9 @@ func (s *Session) read(ctx context.Context, key, level string, commands []Comman
 // Write runs commands in key's partition, all or nothing, and exactly once. It
 // retries until it knows the outcome, so give ctx a deadline. If that passes first
 // the error is ErrUnavailable or an *UnknownError. Once an attempt may have run, every
-// error but ErrAborted and ErrIDReused is an *UnknownError.
+// error is an *UnknownError, unless it is the outcome that the cluster has stored.
 func (s *Session) Write(ctx context.Context, key string, commands ...Command) ([]Reply, error) {
-	return s.write(ctx, key, drawID(), commands)
+	return s.write(ctx, key, drawID(), false, commands)
 }
 
 // WriteOnce is a Write under an id that the caller chose, such as a payment's. A
@@ -57,23 +57,21 @@ func (s *Session) Write(ctx context.Context, key string, commands ...Command) ([
 // longer, have the write store a key, and guard it with RequireMissing.
 //
 // The id of an *UnknownError stays unknown until the cluster has answered for it. An
-// id of your own that another Client has used looks new, so ErrUnavailable then means
-// only that this call wrote nothing.
+// id of your own that another Client has used looks new, so an error such as
+// ErrUnavailable then means only that this call wrote nothing.
 func (s *Session) WriteOnce(ctx context.Context, key, id string, commands ...Command) ([]Reply, error) {
 	if id == "" {
 		return nil, errors.New("homestead: a write's id must not be empty")
 	}
-	replies, err := s.write(ctx, key, id, commands)
+	replies, err := s.write(ctx, key, id, s.client.doubts.has(id), commands)
 	if _, unknown := errors.AsType[*UnknownError](err); unknown {
 		s.client.doubts.add(id)
-	} else if evades(err) && s.client.doubts.has(id) {
-		err = &UnknownError{ID: id, Cause: errors.Join(errors.New(err.Error()), ctx.Err())} // hiding what claims that nothing was written
 	}
 	return replies, err
 }
 
-func (s *Session) write(ctx context.Context, key, id string, commands []Command) ([]Reply, error) {
-	return s.run(ctx, request{args: []any{"HS.DO", key, "ONCE", id}, crossesRegions: true, once: id}, commands)
+func (s *Session) write(ctx context.Context, key, id string, inDoubt bool, commands []Command) ([]Reply, error) {
+	return s.run(ctx, request{args: []any{"HS.DO", key, "ONCE", id}, crossesRegions: true, once: id, inDoubt: inDoubt}, commands)
 }
 
 func (s *Session) run(ctx context.Context, r request, commands []Command) ([]Reply, error) {

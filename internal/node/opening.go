@@ -122,6 +122,8 @@ func (unopened) AwaitDrains(_ []topology.Redirect, done func(topology.Drained)) 
 	done(topology.Drained{})
 }
 
+func (unopened) Serving() (locally, anywhere bool) { return false, false }
+
 func (unopened) Flush()          {}
 func (unopened) Time() time.Time { return time.Now() }
 

@@ -3,9 +3,12 @@ package node
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/singleflight"
 
 	"github.com/homestead-db/homestead/internal/base/membership"
 	"github.com/homestead-db/homestead/internal/base/partition"
@@ -118,28 +121,52 @@ func spreadShards(cluster *topology.Cluster, most int) []topology.Shard {
 // A region that passes its users' calls on to another is slower than that one, and adds to its load. So unless
 // an answer from anywhere will do, it must read for itself.
 func (n *node) whyNotServing(anywhere bool) []status.Wait {
-	if n.stopping.Load() {
-		return []status.Wait{shuttingDown}
+	locally, atAll := n.judgeServing()
+	if anywhere {
+		return atAll
 	}
-	if n.host.Directory().Membership().Stage(n.self.Region) != membership.Member {
-		return []status.Wait{{For: "its region to be a member of the cluster"}}
+	return locally
+}
+
+func (n *node) judgeServing() (locally, atAll []status.Wait) {
+	if n.stopping.Load() {
+		atAll = []status.Wait{shuttingDown}
+	} else if n.host.Directory().Membership().Stage(n.self.Region) != membership.Member {
+		atAll = []status.Wait{{For: "its region to be a member of the cluster"}}
+	}
+	if atAll != nil {
+		return atAll, atAll
 	}
 	var s status.Node
 	shards := spreadShards(n.config.Cluster, sampledShards)
 	failed, abroad := n.probeShards(&s, n.self.Region, shards)
-	if !anywhere && n.absence.lasts(len(shards), failed, len(abroad), n.Now()) {
+	if 2*failed > len(shards) {
+		atAll = slices.Clone(s.Waiting)
+	}
+	if n.absence.lasts(len(shards), failed, len(abroad), n.Now()) {
 		for _, shard := range abroad {
 			s.Await(shard, "this region's own cell, as another region answers for it")
 		}
-	} else if 2*failed <= len(shards) {
-		return nil
+		locally = s.Waiting
 	}
-	return s.Waiting
+	return locally, atAll
+}
+
+// Serving gives clients the verdicts of whyNotServing. All of them ask at once after a fault, and share the probes.
+func (b backend) Serving() (locally, anywhere bool) {
+	shared, _, _ := b.absence.probes.Do("", func() (any, error) {
+		own, others := b.judgeServing()
+		return [2]bool{len(own) == 0, len(others) == 0}, nil
+	})
+	return shared.([2]bool)[0], shared.([2]bool)[1]
 }
 
 // An absence begins when a region cannot read most of its shards for itself. They catch up one by
 // one, so it lasts until none is read abroad, or for returnTime more.
-type absence struct{ until atomic.Int64 }
+type absence struct {
+	until  atomic.Int64
+	probes singleflight.Group
+}
 
 func (a *absence) lasts(shards, failed, abroad int, now time.Duration) bool {
 	if 2*(failed+abroad) > shards {

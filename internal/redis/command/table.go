@@ -53,7 +53,7 @@ var table = []struct {
 		{"hs.require", -3, ReadOnly | Guard, oneKey, require, "key [FIELD field] condition", "Aborts the enclosing HS.DO or MULTI unless a key, or a field of its hash, meets the condition."},
 		{"hs.send", -3, Write | Guard | Format6, noKeys, send, "command [arg ...]", "Inside HS.DO or MULTI, has a command run exactly once in another partition."},
 		{"hs.feed", -2, Connection | Format6, noKeys, nil, "CREATE name MATCH pattern [STREAMS n] [RETAIN seconds] [SNAPSHOT] | DROP name | INFO name | LIST", "Manages the feeds of changes."},
-		{"hs.client", 3, Connection | Format6, noKeys, nil, "NOMOVE ON|OFF", "Says whether the connection's reads and writes may move homes."},
+		{"hs.client", 3, Connection | Format6, noKeys, nil, "NOMOVE|STORED ON|OFF", "Says whether the connection's requests may move homes, or whether the errors that are stored under ONCE ids are marked."},
 		{"hs.home", 2, Connection | ReadOnly, oneKey, nil, "key", "Tells where the key's partition has its home."},
 		{"hs.move", -3, Connection | Write, oneKey, nil, "key region [PIN]", "Moves the partition's home. PIN stops automatic moves."},
 		{"hs.layout", 1, Connection, noKeys, nil, "", "Tells which node of this region leads each shard."},

@@ -24,13 +24,18 @@ func (c *conn) admitSend(args [][]byte, right access.Right) (err error) {
 	return err
 }
 
-// hsClient runs HS.CLIENT NOMOVE ON|OFF.
+// hsClient runs HS.CLIENT NOMOVE|STORED ON|OFF.
 func (c *conn) hsClient(args [][]byte) error {
-	id := *c.identity.Load()
-	if id.noMove = is(args[2], "on"); !is(args[1], "nomove") || !id.noMove && !is(args[2], "off") {
-		return refusal("ERR HS.CLIENT takes NOMOVE ON or NOMOVE OFF")
-	} else if !id.noMove && c.user.NoMove {
+	id, on := *c.identity.Load(), is(args[2], "on")
+	switch {
+	case !on && !is(args[2], "off") || !is(args[1], "nomove") && !is(args[1], "stored"):
+		return refusal("ERR HS.CLIENT takes NOMOVE ON or NOMOVE OFF, or STORED likewise")
+	case is(args[1], "stored"):
+		id.marksStored = on
+	case !on && c.user.NoMove:
 		return refusalf("NOPERM User %s has moves = false", id.user)
+	default:
+		id.noMove = on
 	}
 	c.assume(id)
 	return c.ok()

@@ -165,6 +165,8 @@ type barrier struct {
 	done     func(topology.Drained)
 }
 
+func (*fakeBackend) Serving() (locally, anywhere bool) { return false, true }
+
 func (b *fakeBackend) AwaitDrains(requests []topology.Redirect, done func(topology.Drained)) {
 	if barriers := b.barriers.Load(); barriers != nil {
 		*barriers <- barrier{requests, done}

@@ -59,12 +59,14 @@ func (c *conn) info(wanted [][]byte) error {
 			"regions", strings.Join(s.regionNames(), ","),
 		}},
 		{"Keyspace", nil},
+		{"Serving", nil},
 	}
 	var out []byte
 	for _, section := range sections {
-		byDefault := section.name != "Commandstats"
+		byDefault := section.name != "Commandstats" && section.name != "Serving"
 		selects := func(word []byte) bool {
-			return slices.Contains([]string{strings.ToLower(section.name), "all", "everything"}, lower(word)) || byDefault && is(word, "default")
+			all := is(word, "all") || is(word, "everything")
+			return is(word, strings.ToLower(section.name)) || all && section.name != "Serving" || byDefault && is(word, "default")
 		}
 		if (len(wanted) > 0 || !byDefault) && !slices.ContainsFunc(wanted, selects) {
 			continue
@@ -72,6 +74,8 @@ func (c *conn) info(wanted [][]byte) error {
 		switch section.name {
 		case "Commandstats":
 			section.fields = c.commandStats()
+		case "Serving":
+			section.fields = c.servingSection()
 		case "Keyspace":
 			var err error
 			if section.fields, err = c.keyspaceSection(slices.ContainsFunc(wanted, func(word []byte) bool { return is(word, "keyspace") })); err != nil {
@@ -84,6 +88,15 @@ func (c *conn) info(wanted [][]byte) error {
 		out = appendInfoLines(fmt.Appendf(out, "# %s\r\n", section.name), section.fields)
 	}
 	return c.replyWith(resp.Text(out))
+}
+
+// servingSection may take a second, so it is given only by name.
+func (c *conn) servingSection() resp.Fields {
+	var locally, anywhere bool
+	c.block(func() { locally, anywhere = c.server.options.Backend.Serving() })
+	c.backlog.excuse(c.now)
+	digit := map[bool]int{true: 1}
+	return resp.Fields{"serving", digit[locally], "serving_anywhere", digit[anywhere]}
 }
 
 func (c *conn) commandStats() (fields resp.Fields) {

@@ -61,6 +61,8 @@ type Backend interface {
 	// AwaitDrains has the region's other nodes advance some of their redirects, and calls done, on any goroutine, once
 	// they have drained. It does not block.
 	AwaitDrains(requests []topology.Redirect, done func(topology.Drained))
+	// Serving reports whether the process serves its region's users from that region's copy, and whether it does from any. It may block.
+	Serving() (locally, anywhere bool)
 	// Admin answers HS.ADMIN, given the words after that name. It may block.
 	Admin(ctx context.Context, args [][]byte) ([]byte, error)
 }

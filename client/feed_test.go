@@ -1,0 +1,88 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+)
+
+// A fakeStream gives a group one entry at a time. Versions have one digit.
+type fakeStream struct {
+	mutex   sync.Mutex
+	next    int
+	pending []int
+	// So many replies with an entry are lost.
+	losses int
+	// trims has each entry pass RETAIN as soon as it is delivered.
+	trims bool
+}
+
+func (s *fakeStream) answer(words []string) string {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	version := s.next
+	switch {
+	case words[0] == "XGROUP" || isProbe(words):
+		return "+OK\r\n"
+	case slices.Contains(words, "XPENDING"):
+		return fmt.Sprintf("*2\r\n+token\r\n*1\r\n*1\r\n*4\r\n+%d-0\r\n+go\r\n:0\r\n:1\r\n", s.pending[0])
+	case words[len(words)-1] == ">":
+		s.next, s.pending = s.next+1, append(s.pending, version)
+	case len(s.pending) == 0:
+		return "*1\r\n*2\r\n+key\r\n*0\r\n"
+	case s.trims:
+		return "-GAP the feed has lost entries\r\n"
+	default:
+		version = s.pending[0]
+	}
+	if s.losses--; s.losses >= 0 {
+		return hangUp
+	}
+	return fmt.Sprintf("*1\r\n*2\r\n+key\r\n*1\r\n*2\r\n+%d-0\r\n*2\r\n+version\r\n+%[1]d\r\n", version)
+}
+
+func firstVersionHandled(t *testing.T, answer func([]string) string) (version int64) {
+	t.Helper()
+	enough := errors.New("enough")
+	c := connect(t, fakeRegion(t, "west", answer, "XGROUP", "XREADGROUP"))
+	err := c.consume(t.Context(), "key", "group", func(_ context.Context, changes []Change) error {
+		version = changes[0].Version
+		return enough
+	})
+	if !errors.Is(err, enough) {
+		t.Fatal(err)
+	}
+	return version
+}
+
+func TestANewGroupHandlesChangesThatAreAboutToBeTrimmed(t *testing.T) {
+	if got := firstVersionHandled(t, (&fakeStream{next: 5, trims: true}).answer); got != 5 {
+		t.Errorf("it began at version %d", got)
+	}
+}
+
+func TestLostRepliesMakeNoMoreChangesPending(t *testing.T) {
+	s := &fakeStream{next: 1, losses: 5}
+	got := firstVersionHandled(t, s.answer)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if got != 1 || len(s.pending) != 1 {
+		t.Errorf("it began at version %d, with %v pending", got, s.pending)
+	}
+}
+
+func TestChangesThatADeadProcessTookLateComeFirst(t *testing.T) {
+	s, late := &fakeStream{next: 5}, new(sync.Once)
+	got := firstVersionHandled(t, func(words []string) string {
+		if slices.Contains(words, ">") {
+			late.Do(func() { s.answer(words) })
+		}
+		return s.answer(words)
+	})
+	if got != 5 {
+		t.Errorf("it began at version %d", got)
+	}
+}
