@@ -84,6 +84,8 @@ type Request struct {
 	Region  topology.Region
 	Pin     bool
 	Node    topology.NodeID
+	// KeepPin has a Move leave a pinned partition as it is.
+	KeepPin bool
 	// Founding says that a StartEmpty is for a new cluster, whose shards have had no history.
 	Founding bool
 	// Bulk says that it is one of many, whose sender would rather wait than be refused.

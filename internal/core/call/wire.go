@@ -24,6 +24,9 @@ func (r *Request) Code(c *wire.Codec) {
 	}
 	wire.Int(c, &r.Region)
 	c.Bool(&r.Pin)
+	if r.Kind == Move && c.Since(7) {
+		c.Bool(&r.KeepPin)
+	}
 	if r.Kind == DeclareNodeLost {
 		wire.Int(c, &r.Node)
 	}

@@ -40,10 +40,14 @@ func (s *Sequencer) welcomes(to topology.Region, header partition.Header) bool {
 
 // move carries out HS.MOVE.
 func (s *Sequencer) move(r *call.Request, header partition.Header) status {
-	header.Pinned = r.Pin
-	switch {
+	kept := r.KeepPin && header.Pinned
+	switch header.Pinned = r.Pin; {
 	case s.tx.Err() != nil:
 		return needsLoad
+	case kept && lane.ID(r.Region) != s.Lane:
+		s.result.Reply = resp.AppendError(s.result.Reply, "PINNED the partition is pinned in another region")
+		return settled
+	case kept:
 	case s.Regions.Reach(r.Region, header) == lane.ReachesNoHome:
 		return s.refuse("that region is down, drained or still catching up")
 	case lane.ID(r.Region) == s.Lane:
