@@ -36,22 +36,13 @@ func TestClocksThatAllStoodStillServeNoOldRead(t *testing.T) {
 	})
 }
 
-// About one seed in thirty stalls. Any change to the protocol may alter which, so this looks for one.
+// The entry takes 12 s to cross.
 func TestTakeoverOverVerySlowLinksNeverStalls(t *testing.T) {
 	t.Parallel()
 	l := roomyLayout()
 	l.regions = 4
-	const first = 63 // which stalled when this was written
-	knownbug.Expect(t, "takeover-stalls-on-slow-links", func(t testing.TB) {
-		for seed := uint64(first); seed < first+400; seed++ {
-			w := newWorld(newRandom(seed), l, flaggedTrace())
-			if err := w.attempt(func() {
-				w.await(recoveryTime, w.unsettled)
-				w.run(1500 * millisecond)
-				w.takeOverSlowly(20_000, 240<<10)
-			}); err != nil && strings.Contains(err.Error(), "no write is taken") {
-				t.Fatalf("seed %d: %v", seed, err)
-			}
-		}
+	playBug(t, "takeover-stalls-on-slow-links", l, "no write is taken", func(w *world) {
+		took := w.takeOverSlowly(20_000, 240<<10)
+		w.expect(took < 20*second, "no write is taken for %v", took)
 	})
 }

@@ -81,10 +81,10 @@ func TestRecoveryWaitsForASlowEntryThatIsNotFinal(t *testing.T) {
 
 func TestTakeoverWaitsForASlowEntryThatIsNotFinal(t *testing.T) {
 	t.Parallel()
-	slowCrossings(t, 4, (*world).takeOverSlowly)
+	slowCrossings(t, 4, func(w *world, rate, bytes int) { w.takeOverSlowly(rate, bytes) })
 }
 
-func (w *world) takeOverSlowly(rate, bytes int) {
+func (w *world) takeOverSlowly(rate, bytes int) (took time.Duration) {
 	w.pin(w.homed(usWest, "photo"), usWest)
 	back := w.kill(w.nodesIn(usWest)...)
 	w.expectNext(usEast, w.homed(usWest, "user"), 0)
@@ -99,6 +99,8 @@ func (w *world) takeOverSlowly(rate, bytes int) {
 	}
 	w.throttleAll(rate)
 	heal()
+	healed := w.now
 	w.expectNext(usEast, w.homed(usWest, "user"), 1)
 	standIn.ignores = nil
+	return w.now - healed
 }
