@@ -85,6 +85,7 @@ type Directory struct {
 	manager    manager
 	layouts    layouts
 	moves      moves
+	outdated   outdated
 }
 
 // New returns a directory with the saved records, or else the founding ones.
@@ -112,6 +113,7 @@ func New(cfg Config) *Directory {
 	d.raiseFormat()
 	d.gossip.partners, d.gossip.fetchAt = make([]watch, len(d.records)), make([]time.Duration, len(d.records))
 	d.tickLayout(0)
+	d.HearOfRegions(d.Membership())
 	return d
 }
 
@@ -136,6 +138,7 @@ func (d *Directory) Tick() {
 
 // adopt takes on a record, if it is news.
 func (d *Directory) adopt(r *Record) {
+	d.HearOfRegions(r.Membership)
 	if !r.fits(d.Cluster) || r.Version <= d.records[r.Region].Version && !d.outlived(r.Region) {
 		return
 	}

@@ -187,7 +187,11 @@ func (d *Directory) drawPartner(region topology.Region) topology.NodeID {
 }
 
 func (d *Directory) onPing(from topology.NodeID, m *Ping) {
-	if len(m.Versions) < len(d.Cluster.Founded()) || int(d.Self.Region) >= len(m.Versions) || int(m.Region) >= len(d.records) {
+	if int(m.Region) >= len(d.records) {
+		d.Env.Send(from, &Fetch{Region: m.Region}) // whose record says if it has been added: see outdated.go
+		return
+	}
+	if len(m.Versions) < len(d.Cluster.Founded()) || int(d.Self.Region) >= len(m.Versions) {
 		return
 	}
 	m.Versions = m.Versions[:min(len(m.Versions), len(d.records))] // its file may list more regions

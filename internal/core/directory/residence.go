@@ -29,6 +29,10 @@ func (d *Directory) recordsToSave() []*Record {
 	if r := d.residence.Load(); r != nil && !d.Gateway {
 		records[r.Region] = r
 	}
+	if heard := d.outdated.orders; heard != 0 {
+		records[0] = records[0].clone()
+		records[0].Membership = records[0].Membership.Merge(heard)
+	}
 	return records
 }
 

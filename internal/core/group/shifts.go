@@ -36,3 +36,6 @@ func (g *Group) beginShift() {
 		g.env.AfterSync(func() { g.marks.NoteShift(g.log.shard, number, term) })
 	}
 }
+
+// HasServed reports whether the replica has had a shift on its machine, in whichever folder.
+func (g *Group) HasServed() bool { return g.marks.Supersedes(g.log.shard, 0) }

@@ -8,6 +8,7 @@ import (
 	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/core/directory"
+	"github.com/homestead-db/homestead/internal/core/relay"
 	"github.com/homestead-db/homestead/internal/transport"
 )
 
@@ -37,6 +38,16 @@ func (h *Host) tickDirectory(now time.Duration) {
 	}
 	h.directory.Tick()
 	h.saveFormat()
+	if err := h.directory.Outdated(); err != nil {
+		h.env.Fail(err)
+	}
+}
+
+// noteUnlistedSender heeds a letter from a region that the cluster's file lacks, which no cell would.
+func (h *Host) noteUnlistedSender(message wire.Value) {
+	if m, ok := message.(*relay.Envelope); ok && int(m.From) >= len(h.cfg.Cluster.Regions) {
+		h.directory.HearOfRegions(m.Lineages.Membership)
+	}
 }
 
 func (h *Host) placement(region topology.Region, shard topology.Shard) *directory.Placement {

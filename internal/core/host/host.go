@@ -254,6 +254,7 @@ func (h *Host) Handle(e Event) {
 		}
 		h.noteAnswer(e.from)
 	default:
+		h.noteUnlistedSender(e.message)
 		if s := &h.shards[e.shard]; s.cell != nil || isForRouter(e) {
 			s.post(e)
 		} else {

@@ -157,6 +157,7 @@ func (c *testCell) Absent() []topology.NodeID  { return c.absent }
 
 func (c *testCell) Members() (present, silent []Member) { return c.members, nil }
 
+func (*testCell) HasServed() bool            { return false }
 func (*testCell) Endorsed() bool             { return true }
 func (*testCell) Keepers() []topology.NodeID { return nil }
 func (*testCell) Format() wire.Version       { return wire.Newest }

@@ -1,13 +1,17 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/homestead-db/homestead/internal/base/membership"
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/core/stream"
 	"github.com/homestead-db/homestead/internal/lab/history"
+	"github.com/homestead-db/homestead/internal/storage/marks"
 )
 
 // The removed region has been cut off since before the added one counted, and has never restarted.
@@ -116,23 +120,149 @@ func TestARegionThatWasDeclaredLostBeforeItStartedCanBeAdded(t *testing.T) {
 	})
 }
 
-func TestOldDisksWithTheirOldFilesWaitForAnAddedRegion(t *testing.T) {
-	t.Parallel()
-	playBug(t, "old-disks-with-an-old-topology", growingLayout(), "the old disks went on", func(w *world) {
-		founders, restore, file := w.memberNodes(), w.backUp(), w.gateway(usWest).file
-		w.carryOut(adding(euNorth))
-		w.await(recoveryTime, w.unsettled)
-		partition := w.homed(usWest, "user")
-		w.expectNext(usWest, partition, 0)
-		w.run(second)
-
-		w.isolate(euNorth, bothWays)
+// growAndWrite adds a region, and has it confirm a write. It returns the fault that reboots
+// the older regions on their disks from before that, and with or without their files.
+func (w *world) growAndWrite() (partition string, goBack func(withFiles bool)) {
+	founders, restore, file := w.memberNodes(), w.backUp(), w.gateway(usWest).file
+	w.carryOut(adding(euNorth))
+	w.await(recoveryTime, w.unsettled)
+	partition = w.homed(usWest, "user")
+	w.expectNext(usWest, partition, 0)
+	w.run(second)
+	w.unattended = true
+	return partition, func(withFiles bool) {
 		restart := all(w.reboot(w.outside(euNorth)...), restore(founders...))
 		for _, p := range w.outside(euNorth) {
-			p.file = file
+			if p.file = nil; withFiles {
+				p.file = file
+			}
 		}
 		restart()
+	}
+}
+
+// runAmidExits lets time pass, and returns the nodes that have stopped because their file lacks a region.
+func (w *world) runAmidExits(span time.Duration) (stopped []*process) {
+	for end := w.now + span; w.now < end; {
+		func() {
+			defer func() {
+				cause := recover()
+				_, name, outdated := strings.Cut(fmt.Sprint(cause), membership.ErrUnlisted.Error()+"\n  on ")
+				if outdated {
+					p := w.nodes()[slices.Index(names(w.nodes()), name)]
+					stopped = append(stopped, p)
+					w.kill(p)
+				} else if cause != nil {
+					panic(cause)
+				}
+			}()
+			w.run(end - w.now)
+		}()
+	}
+	return stopped
+}
+
+// An addition restarts every node, so each machine's note shows that its folder is old.
+func TestOldDisksWithTheirOldFilesWaitForAnAddedRegion(t *testing.T) {
+	t.Parallel()
+	playUnwatched(t, growingLayout(), func(w *world) {
+		founders := w.memberNodes()
+		w.giveRosters()
+		w.kill(founders...)()
+		w.run(5 * second)
+		partition, goBack := w.growAndWrite()
+		w.kill(w.in(euNorth)...)
+		goBack(true)
+		w.expectWaitFor(partition, founders...)
+	})
+}
+
+// These machines have no notes, as if those had gone back too. The added region reaches only one other.
+func TestOldMachinesStopOnceAnAddedRegionReachesThem(t *testing.T) {
+	t.Parallel()
+	playUnwatched(t, growingLayout(), func(w *world) {
+		founders := w.memberNodes()
+		partition, goBack := w.growAndWrite()
+		heal := w.cut(w.in(euNorth), bothWays, slices.Concat(w.in(usWest), w.in(usEast)))
+		goBack(true)
+		for range 2 {
+			stopped := w.runAmidExits(3 * second)
+			w.expect(len(stopped) == len(founders), "only %v have stopped", names(stopped))
+			heal = all(heal, w.isolate(euNorth, bothWays))
+			w.kill(founders...)()
+		}
+		for _, p := range founders {
+			p.file = nil
+		}
+		w.run(8 * second)
+		w.expectNothingOld(partition)
+		heal()
+		w.expectNext(usWest, partition, 1)
+	})
+}
+
+func TestOldMachinesWaitForAnAddedRegionThatIsCutOff(t *testing.T) {
+	t.Parallel()
+	playBug(t, "old-disks-with-an-old-topology", growingLayout(), "the old disks went on", func(w *world) {
+		partition, goBack := w.growAndWrite()
+		w.isolate(euNorth, bothWays)
+		goBack(true)
 		w.run(10 * second)
 		w.expect(w.wait(w.write(w.gateway(usWest), partition)).Outcome != history.OK, "the old disks went on without the last write")
+	})
+}
+
+// While the added region is cut off, nothing tells this from a cluster that never grew. So a second history begins,
+// which may be longer than any log.
+func TestAnAddedRegionKeepsItsWritesBesideOldMachinesThatWentOn(t *testing.T) {
+	t.Parallel()
+	for _, later := range []int{0, 400} {
+		playUnwatched(t, growingLayout(), func(w *world) {
+			founders := w.memberNodes()
+			partition, goBack := w.growAndWrite()
+			heal := w.isolate(euNorth, bothWays)
+			w.watch.rivalry = true
+			goBack(true)
+			w.run(10 * second)
+			for range later {
+				w.wait(w.write(w.gateway(usWest), partition))
+			}
+			w.receipts = nil // which are of two histories
+			heal()
+			stopped := w.runAmidExits(3 * second)
+			w.expect(len(stopped) == len(founders), "only %v have stopped", names(stopped))
+
+			for _, p := range founders {
+				p.file = nil
+			}
+			for _, restart := range []func(){w.kill(founders...), func() { w.reboot(w.nodesIn(euNorth)...)() }} {
+				restart()
+				w.run(20 * second)
+				for _, p := range w.nodesIn(euNorth) {
+					has := p.journalIn(p.contents(p.cells()[0]), partition).length
+					w.expect(has == 1, "%s has %d writes", p.node.Name, has)
+				}
+			}
+		})
+	}
+}
+
+// It looks like a region that has yet to be added.
+func TestOldDisksWaitForTheFoldersOfAnAddedRegion(t *testing.T) {
+	t.Parallel()
+	playUnwatched(t, growingLayout(), func(w *world) {
+		partition, goBack := w.growAndWrite()
+		m := w.unattendedMounts()
+		for _, p := range w.nodesIn(euNorth) { // the others' have gone back with their disks
+			p.roster = marks.NewRoster(func() time.Time { return time.Unix(0, int64(w.now)) })
+		}
+		w.kill(w.nodesIn(euNorth)...)()
+		m.settle()
+		all(w.reboot(w.in(euNorth)...), m.swap(w.nodesIn(euNorth)...))()
+		goBack(false)
+		w.run(10 * second)
+		w.expectNothingOld(partition)
+		m.swap(w.nodesIn(euNorth)...)()
+		w.expectNext(usWest, partition, 1)
 	})
 }
