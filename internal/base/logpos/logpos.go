@@ -56,6 +56,9 @@ func (g Generation) SuccessorAt(date time.Duration, random uint64) Term {
 	return Term(max(g, dated)+1+Generation(random%secondUnit)) << electionBits
 }
 
+// Seconds returns the generation's worth of those.
+func (g Generation) Seconds() uint32 { return uint32(g / secondUnit) }
+
 func (t Term) String() string {
 	return fmt.Sprintf("%x.%d", uint64(t.Generation()), t%(1<<electionBits))
 }

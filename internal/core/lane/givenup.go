@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/base/wire"
 )
 
 // MayHaveGivenUp reports whether an earlier state has entries that this one lacks, and that may have been confirmed.
@@ -46,4 +47,18 @@ func (e *Replicator) YieldTo(region topology.Region) {
 		e.superseded = true
 		e.env.Propose(&Reset{e.lineage().Losses})
 	}
+}
+
+// wasGivenUp reports whether the cell is recovering from a log that outranks what another has made final, and yet
+// lacks that. If it has also missed an order that gave up data, then its own is that data, whatever its epochs are.
+func (e *Replicator) wasGivenUp(t *track, p *peer, final Point) bool {
+	return e.state.rollback < e.rollback && e.InDoubt() && !p.beacon.InDoubt && final.Before(t.log.Last()) && !t.log.Holds(final)
+}
+
+// mayPredateOrder reports whether word of this cell's loss may come from folders that an order has given up, as its sender
+// knows nothing of the cell's last recovery. One that has truly gone on without this cell will say so again once it serves.
+func (e *Replicator) mayPredateOrder(l Lineages, message wire.Value) bool {
+	b, beacon := message.(*Beacon)
+	serves := beacon && !b.InDoubt && !l.Resumed
+	return e.state.rollback != 0 && l.To.RecoveryGeneration < e.state.lineages[e.self].RecoveryGeneration && !serves
 }

@@ -16,7 +16,7 @@ type Generation uint64
 type Lineage struct {
 	// RecoveryGeneration is the generation in which the cell last recovered, or is recovering.
 	RecoveryGeneration Generation
-	// Losses counts the times that its region, or every one of its members, was declared lost.
+	// Losses grows each time that its region, or every one of its members, is declared lost.
 	Losses uint32
 	// Declared is the last generation in which a recovery went on without members' folders, on an order.
 	// It fences nothing, and only settles a conflict: see givenup.go.
@@ -107,7 +107,9 @@ func (e *Replicator) Admits(from topology.Region, l Lineages, message wire.Value
 		e.declared = max(e.declared, l.To.Declared)
 	}
 	if l.From.Losses >= known.Losses && !e.lineage().covers(l.To) {
-		e.giveWay(l.To)
+		if !e.mayPredateOrder(l, message) {
+			e.giveWay(l.To)
+		}
 		return false
 	}
 	switch m := message.(type) {

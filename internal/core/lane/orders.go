@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/homestead-db/homestead/internal/base/logpos"
 	"github.com/homestead-db/homestead/internal/base/membership"
 	"github.com/homestead-db/homestead/internal/base/topology"
 )
@@ -78,7 +79,7 @@ func (e *Replicator) recoveredLineage() Lineage {
 		return l
 	}
 	if l.Declared = max(l.Declared, l.RecoveryGeneration); len(e.Absent()) == 0 && !slices.ContainsFunc(present, kept) {
-		l.Losses++
+		l.Losses = max(l.Losses+1, logpos.Generation(l.RecoveryGeneration).Seconds()) // those folders may have counted more
 	}
 	return l
 }
@@ -105,6 +106,22 @@ func (e *Replicator) Vouch() {
 
 // Vouched reports whether the cell waits only for some region to record an operator's word.
 func (e *Replicator) Vouched() bool { return e.waiting() && e.recovery.vouched }
+
+// Unwitnessed returns the members that the other cells are without, if every one that answers is short of some.
+// No region could then record an operator's word.
+func (e *Replicator) Unwitnessed() (nodes []topology.NodeID) {
+	r := e.recovery
+	if r == nil || r.witnessed {
+		return nil
+	}
+	for _, p := range e.among(e.membership.Voters()) {
+		if r.reports[p.region] != nil && len(r.short[p.region]) == 0 {
+			return nil
+		}
+		nodes = append(nodes, r.short[p.region]...)
+	}
+	return nodes
+}
 
 // finishVouching ends the recovery once another region has recorded its generation. Or else
 // members that lose their disks could later recover in a lower one, and be outranked.

@@ -24,7 +24,8 @@ func (o *Orders) Awaited() string {
 	if !o.inDoubt() && !o.Replicator.Joined() {
 		return "the other regions to count this one"
 	}
-	if o.Replicator.Vouched() {
+	unwitnessed := o.Replicator.Unwitnessed()
+	if o.Replicator.Vouched() && len(unwitnessed) == 0 {
 		return "any other region to record that an operator has vouched for this one"
 	}
 	if regions := o.Replicator.Endorsers(); len(regions) > 0 {
@@ -45,11 +46,14 @@ func (o *Orders) Awaited() string {
 		return o.unmounted(nodes)
 	}
 	regions, nodes := o.Replicator.Awaited()
+	if o.Replicator.Vouched() {
+		nodes = unwitnessed
+	}
 	if claimants := o.Replicator.Claimants(); len(regions) == 0 && len(nodes) > 0 && slices.Equal(nodes, claimants) {
 		return o.claimed(slices.Compact(slices.Sorted(slices.Values(claimants))))
 	}
 	var names, orders []string
-	if len(regions)+len(nodes) > 0 && o.vouchable() {
+	if len(regions)+len(nodes) > 0 && len(unwitnessed) == 0 && o.vouchable() {
 		orders = append(orders, "if no disk in this region has been replaced or restored since it last served, "+
 			"`homestead vouch` goes on, and loses writes if one has")
 	}

@@ -57,7 +57,7 @@ func (w *world) outrankEverywhere(event string, order func(late *process)) (lead
 	leaders, late := w.cutPowerAheadOfFollowers(usWest, usEast, euWest, euNorth)
 	w.run(6 * second)
 	for _, p := range leaders {
-		w.expectWait(p.node.Region, w.homed(p.node.Region, "old0"), "`homestead vouch` goes on")
+		w.expectWait(p.node.Region, w.homed(p.node.Region, "old0"), "`homestead declare-lost "+p.node.Name+"`")
 	}
 	for _, p := range leaders {
 		order(p)

@@ -345,6 +345,64 @@ func TestFoldersThatWereGivenUpOutrankNobody(t *testing.T) {
 	}
 }
 
+// The history that is given up has had orders of its own, each of which counted as a loss of every region.
+func TestARegionThatWasGivenUpEmptiesNoOther(t *testing.T) {
+	t.Parallel()
+	playPast(t, 3, func(s *past, west, east []*process) {
+		copies := s.snapshot()
+		for range 2 {
+			s.giveUp(func(p *process) site { return s.onNewMachine(p.site()) })
+		}
+		old := s.giveUp(copies)
+		s.confirm()
+		s.settle()
+		s.receipts = nil
+		s.boot(old, east...)
+		s.settle()
+		s.expect(len(east[0].givenUp()) == 1 && len(west[0].givenUp()) == 0, "the wrong region has set its data aside")
+	})
+}
+
+// The new history has counted no loss at all.
+func TestARegionFromBeforeStartEmptyEmptiesNoOther(t *testing.T) {
+	t.Parallel()
+	playPast(t, 3, func(s *past, _, east []*process) {
+		s.giveUp(func(p *process) site { return s.onNewMachine(p.site()) })
+		old := s.giveUp((*process).emptied)
+		s.settle()
+		s.watch.rivalry, s.receipts = true, nil
+		last := s.boot(old, east...)
+		s.run(10 * second)
+		s.expect(s.coverage[setAside] == 0, "the later writes were set aside")
+		s.confirm()
+		s.boot(last, east...)
+	})
+}
+
+// Either history may have drawn the higher epochs.
+func TestAfterASecondStartEmptyOnlyTheRegionThatReturnsStops(t *testing.T) {
+	t.Parallel()
+	l := referenceLayout()
+	l.regions = 3
+	for seed := range uint64(6) {
+		playPastSeed(t, l, seed, func(s *past) {
+			s.giveUp((*process).emptied)
+			old, far := s.giveUp((*process).emptied), s.nodesIn(euWest)
+			s.settle()
+			s.watch.rivalry, s.receipts = true, nil
+			s.overhear = func(p *process, event string) {
+				s.expect(event != stopsOnConflict || slices.Contains(far, p), "%s has stopped", p.node.Name)
+			}
+			last := s.boot(old, far...)
+			s.run(10 * second)
+			s.expectSeen(stopsOnConflict)
+			s.boot(last, far...)
+		})
+	}
+}
+
+const stopsOnConflict = "stopping the replica, which leaves its data as it is"
+
 // The machines are new, and the old ones of one region had clocks that were years ahead.
 func TestAFolderFromTheFutureReplacesNoWritesThatFollowedAnOrder(t *testing.T) {
 	t.Parallel()
@@ -363,7 +421,7 @@ func TestAFolderFromTheFutureReplacesNoWritesThatFollowedAnOrder(t *testing.T) {
 		last := s.boot(old, west[2])
 		s.reboot(west...)()
 		s.run(10 * second)
-		s.expectSeen("stopping the replica, which leaves its data as it is")
+		s.expectSeen(stopsOnConflict)
 		s.expect(s.coverage[setAside] == 0, "the later writes were set aside")
 		s.boot(last, west[2])
 		s.reboot(west...)()
