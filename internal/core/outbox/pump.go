@@ -184,20 +184,3 @@ func (p *pump) tickGap(f *follower, now time.Duration, onDuty bool) {
 		p.declareGap(f)
 	}
 }
-
-// declareGap goes on from the present, and has each of a follower's streams give its readers an error.
-func (p *pump) declareGap(f *follower) {
-	p.logger.Error("the feeds have a gap, as no replica's log goes back to where they stopped", "cause", f.trouble)
-	p.counts.Gaps++
-	end, catalog := p.applied(), p.feeds()
-	date, _ := p.replica.Date()
-	for i := range catalog.Feeds {
-		for number := range catalog.Feeds[i].Streams {
-			if o := p.outletFor(f, &catalog.Feeds[i], number); o != nil {
-				b := o.begin(f.cursor, stream.Date(date.Latest))
-				b.End, b.Gap = event.Cursor(end), true
-			}
-		}
-	}
-	f.cursor, f.gapped, p.urgent = end, false, true
-}

@@ -44,9 +44,12 @@ func (r *Runner) emitFor(feeds uint16, kind event.Kind, body []byte) {
 			r.event.Feeds = append(r.event.Feeds, r.env.Log.Feeds[i].ID)
 		}
 	}
-	r.event.Hash = uint16(partition.Hash(r.env.Partition) >> 48)
+	r.event.Hash = FeedHash(r.env.Partition)
 	r.emit(kind, body)
 }
+
+// FeedHash picks a partition's stream.
+func FeedHash(name []byte) uint16 { return uint16(partition.Hash(name) >> 48) }
 
 // logErasure is for every feed, as one may have values of keys that were deleted earlier.
 func (r *Runner) logErasure() {

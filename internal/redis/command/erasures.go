@@ -6,8 +6,22 @@ import (
 	"errors"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/redis/event"
 	"github.com/homestead-db/homestead/internal/storage/store"
 )
+
+// Erasures lists a shard's.
+func Erasures(data *store.Snapshot, slots topology.SlotRange) (all []event.Erasure, err error) {
+	for slot := slots.First; slot < slots.End && err == nil; slot++ {
+		err = data.Walk(slot, store.Members, []byte(store.TombstonePrefix), func(key, value []byte) bool {
+			if name, at, ok := Erasure(slot, store.Members, key, value); ok {
+				all = append(all, event.Erasure{Name: bytes.Clone(name), AtMillis: at})
+			}
+			return bytes.HasPrefix(key, []byte(store.TombstonePrefix))
+		})
+	}
+	return all, err
+}
 
 // ReplayErasures erases, in an old copy of a shard that nobody else is using, the partitions that have been erased since.
 func ReplayErasures(present, old *store.Bank, slots topology.SlotRange) (err error) {

@@ -17,7 +17,8 @@ import (
 // A feed's stream is an ordinary one to its readers, but only relays add and remove entries. It has more in
 // its summary, and two more sections:
 //
-//	'E', partition    the ID before which the partition's entries are erased, until they have been scrubbed
+//	'E', partition    the ID before which the partition's entries are erased, until they have been scrubbed;
+//	                  after a gap also the erasure's time, as the stream may have later writes
 //	'S', shard        the cursor up to which the shard's changes have been appended
 const (
 	erasureTag = 'E'
@@ -260,7 +261,11 @@ func (s *stream) appendBatch(encoded []byte) error {
 			source.Partial[e.Lane], source.Changes[e.Lane] = e.Point, taken
 		}
 	}
-	if source != had {
+	for _, e := range b.Erasures {
+		s.erased = s.takeID()
+		s.setRow(erasureRows.named(e.Name), numbers{}.addID(s.erased).add(e.AtMillis))
+	}
+	if source != had || len(b.Erasures) > 0 {
 		s.setRow(row, source.Encode())
 		s.edit(rows{s.count, s.count}, add)
 		s.length += int(s.added - added)
@@ -372,10 +377,14 @@ func (s *stream) redacted(e entry) (_ page, changed bool) {
 	}
 	key, _ := page(e.value).next()
 	stored, _, _ := s.row(erasureRows.named(partition.Of(key.value)))
-	if n := numbers(stored); !id.before(n.takeID()) {
+	n := numbers(stored)
+	if !id.before(n.takeID()) {
 		return e.value, false
 	}
 	at, _, _ := page(e.value).find([]byte("time"))
+	if written, _ := parseInt(at); len(n) > 0 && written > n.take() {
+		return e.value, false
+	}
 	version, _, _ := page(e.value).find([]byte("version"))
 	fields := page(nil).append(key).with("op", []byte("del")).with("type", []byte(kindNames[noKind])).with("time", at).withInt("erased", 1).with("version", version)
 	return fields, !bytes.Equal(fields, e.value)

@@ -175,6 +175,17 @@ type Batch struct {
 	// Gap says that some entries before End are lost.
 	Gap     bool
 	Entries []Entry
+	// Erasures are the shard's recent ones, as a gap may have some.
+	Erasures []Erasure
+}
+
+// ErasuresSince is the format that brought those.
+const ErasuresSince wire.Version = 7
+
+// An Erasure is a partition's last.
+type Erasure struct {
+	Name     []byte
+	AtMillis int64
 }
 
 // An Entry is one of a lane's, with only the events for one stream. If it is beyond its batch's End, more of them follow.
@@ -188,7 +199,9 @@ type Entry struct {
 
 // Encode uses the earliest format that can hold the batch.
 func (b *Batch) Encode() []byte {
-	if slices.ContainsFunc(b.Entries, func(e Entry) bool { return e.Skipped > 0 || b.End[e.Lane].Before(e.Point) }) {
+	if len(b.Erasures) > 0 {
+		return encodeIn(ErasuresSince, b)
+	} else if slices.ContainsFunc(b.Entries, func(e Entry) bool { return e.Skipped > 0 || b.End[e.Lane].Before(e.Point) }) {
 		return encodeIn(PartsSince, b)
 	}
 	return Encode(b)
@@ -208,6 +221,12 @@ func (b *Batch) Code(c *wire.Codec) {
 			wire.Int(c, &e.Skipped)
 		}
 	})
+	if c.Since(ErasuresSince) {
+		wire.Slice(c, &b.Erasures, math.MaxInt, func(e *Erasure, c *wire.Codec) {
+			c.Bytes(&e.Name)
+			wire.Int(c, &e.AtMillis)
+		})
+	}
 }
 
 // A Source is how much of a shard a stream has.
