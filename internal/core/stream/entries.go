@@ -62,7 +62,8 @@ func contradicts(log *lane.Log, p lane.Point) bool {
 	if p.Position <= log.Applied {
 		return !log.Holds(p)
 	}
-	return p.Before(log.PointAt(log.Applied))
+	last := log.PointAt(log.Applied) // of a lane that may have started empty since, with any epoch
+	return p.Before(last) || log.Applied > 0 && p.Epoch.FarAbove(last.Epoch)
 }
 
 // gather takes the lanes in turns, and an entry only after the handoffs that it names.
