@@ -213,5 +213,7 @@ func TestAnotherBackupDoesNotHideTheAgeOfTheScheduledOne(t *testing.T) {
 	holds := []stream.Held{{Hold: stream.Hold{Reader: scheduledReader, Complete: 1}}, {Hold: stream.Hold{Reader: ReaderPrefix + " 1", Complete: 2}}}
 	if with, without := Complete(holds, true), Complete(holds, false); with != 1 || without != 2 {
 		t.Errorf("the backup has reached %d with a schedule, and %d without", with, without)
+	} else if Complete(holds[:1], false) != 0 {
+		t.Error("a schedule that has been removed still counts, and so as one that has stalled")
 	}
 }

@@ -74,7 +74,7 @@ func Create(ctx context.Context, cluster *pull.Cluster, a *archive.Archive, o Op
 	for _, s := range c.shards {
 		f := &follower{
 			archive: a, source: cluster.Shard(s.number), every: o.Every, wanted: o.Wanted, turns: turns, observer: s,
-			hold: stream.Hold{Reader: o.Reader, For: holdTime},
+			hold: stream.Hold{Reader: o.Reader, For: holdTime}, passing: !o.Follow,
 		}
 		group.Go(func() error { return s.supervise(running, f) })
 	}

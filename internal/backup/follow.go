@@ -43,6 +43,8 @@ type follower struct {
 	wanted func(name []byte) bool
 	// turns has room for the copies that may be made at once.
 	turns chan struct{}
+	// passing says that the run will end by itself, so its date is no measure of the backup's health.
+	passing bool
 	observer
 
 	current, next *tail // either may be nil
@@ -203,7 +205,7 @@ func (f *follower) keep(ctx context.Context) error {
 			}
 		}
 	}
-	if f.current != nil && f.current.sound {
+	if f.current != nil && f.current.sound && !f.passing {
 		f.hold.Complete = f.current.End.Date
 	}
 	return f.source.Keep(ctx, f.hold)

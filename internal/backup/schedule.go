@@ -122,7 +122,7 @@ func (a *Agent) Trouble() string {
 // Complete returns the date that a shard's scheduled backup is known to have reached, or zero. Without one, any other counts.
 func Complete(holds []stream.Held, scheduled bool) (date stream.Date) {
 	for _, h := range holds {
-		if h.Reader == scheduledReader || !scheduled && strings.HasPrefix(h.Reader, ReaderPrefix) {
+		if (h.Reader == scheduledReader) == scheduled && strings.HasPrefix(h.Reader, ReaderPrefix) {
 			date = max(date, h.Complete)
 		}
 	}

@@ -192,7 +192,9 @@ func (s *sender) replaceInSteps(to *load.Server, u *user) error {
 	if err == nil {
 		err = do(ctx, to, s.write(u, nonce, u.step(nonce, command.LoadUnfence, nil))...).Err()
 	}
-	if err != nil && !redis.HasErrorPrefix(err, command.LoadErasedCode) {
+	if redis.HasErrorPrefix(err, command.LoadFencedCode) {
+		return fmt.Errorf("partition %.64q: %w", u.name, err)
+	} else if err != nil && !redis.HasErrorPrefix(err, command.LoadErasedCode) {
 		return fmt.Errorf("partition %.64q refuses its clients until it has been restored with --replace: %s", u.name, err.Error())
 	}
 	return err

@@ -32,7 +32,10 @@ func isTombstone(r record) bool {
 }
 
 // OutboxPrefix begins the key in Members of a send, which goes on with seven bytes of a number that is at least its date times SendsPerMilli.
-const OutboxPrefix, SendsPerMilli = "\x00\x00\x00\x00\x00\x00\x00\x00\x81", 1 << 10
+const OutboxPrefix = "\x00\x00\x00\x00\x00\x00\x00\x00\x81"
+
+// SendsPerMilli leaves that number within seven bytes.
+const SendsPerMilli = 1 << 10
 
 // notePurge takes a record of Members as it is applied. A send stays for a while after it has run, so a purge
 // may come too early for one whose receiver was erased. The deletion of any from before an erasure calls for another.

@@ -247,6 +247,9 @@ func readStamp(b lsm.Base) (last stamp, bank int, err error) {
 // resume makes a new bank the one that a stamp describes.
 func (sh *Bank) resume(saved *bankStamp) error {
 	sh.blank, sh.beganEmpty = sh.saved.count == 0, sh.saved.count == 0
+	if _, due := sh.debt.Due(); due {
+		sh.erasedAtMillis = uint64(sh.store.now().UnixMilli())
+	}
 	// A crash or an old disk may have cut off entries that another replica has copied. A file that grew
 	// again could reach the same extent with others.
 	saved.tail = 0
