@@ -59,9 +59,16 @@ func (d *description) statefulSets() (sets []*kubernetes.Set, _ error) {
 	return sets, nil
 }
 
-// writeManifests follows the writing of the processes' folders. It returns a file for each region.
+// writeManifests follows the writing of the processes' folders. It returns a file for each region, and one more for each with zones.
 func (p *plan) writeManifests(base folder, sets []*kubernetes.Set) (paths []string, _ error) {
 	content := map[string][]byte{}
+	add := func(name string, manifests []byte) {
+		path := base.resolve(name)
+		if content[path] == nil && manifests != nil {
+			paths = append(paths, path)
+		}
+		content[path] = append(content[path], manifests...)
+	}
 	for _, set := range sets {
 		files := map[string][]byte{}
 		for _, process := range p.processes {
@@ -75,8 +82,12 @@ func (p *plan) writeManifests(base folder, sets []*kubernetes.Set) (paths []stri
 		if err != nil {
 			return nil, err
 		}
-		path := base.resolve(set.Region + ".yaml")
-		paths, content[path] = slices.Compact(append(paths, path)), append(content[path], manifests...)
+		claims, err := set.Claims()
+		if err != nil {
+			return nil, err
+		}
+		add(set.Region+".yaml", manifests)
+		add(set.Region+".claims.yaml", claims)
 	}
 	for _, path := range paths {
 		if err := atomicfile.WriteDurably(path, content[path], 0o600); err != nil {

@@ -3,9 +3,11 @@ package config
 import (
 	"encoding/base64"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -47,5 +49,37 @@ func TestEachPodCanStartFromItsSecret(t *testing.T) {
 		{"100Gi", "100 GiB", "quantities"},
 	} {
 		wantError(t, generate(t, strings.ReplaceAll(text, c[0], c[1]), t.TempDir()), c[2])
+	}
+}
+
+func TestManifestsKeepTheQuorumAndTheZones(t *testing.T) {
+	text := strings.ReplaceAll(KubernetesExample(), "the output of: homestead hash-password", testHash)
+	text = regexp.MustCompile(`name = "\w+-(\d)",`).ReplaceAllString(text, `$0 zone = "z$1",`)
+	out := generated(t, strings.Replace(text, "cpu =", `storage_class = "ssd-{zone}"`+"\ncpu =", 1))
+	for file, want := range map[string]string{
+		"us-west.yaml":        `"-west-2"\) .* == "ssd-z2".*StatefulSet west OnDelete`,
+		"us-west.claims.yaml": "PersistentVolumeClaim data-west-2 ssd-z2",
+	} {
+		var got strings.Builder
+		for decoder := yaml.NewDecoder(strings.NewReader(string(must(os.ReadFile(filepath.Join(out, file)))))); ; {
+			var o struct {
+				Kind     string
+				Metadata struct{ Name string }
+				Spec     struct {
+					Strategy    struct{ Type string } `yaml:"updateStrategy"`
+					Class       string                `yaml:"storageClassName"`
+					Validations []struct{ Expression string }
+				}
+			}
+			err := decoder.Decode(&o)
+			if errors.Is(err, io.EOF) {
+				break
+			}
+			wantNone(t, err)
+			fmt.Fprintf(&got, "%s %s %s%s %v; ", o.Kind, o.Metadata.Name, o.Spec.Strategy.Type, o.Spec.Class, o.Spec.Validations)
+		}
+		if !regexp.MustCompile(want).MatchString(got.String()) {
+			t.Errorf("%s has %s", file, &got)
+		}
 	}
 }

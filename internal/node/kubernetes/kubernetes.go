@@ -103,6 +103,19 @@ func (s *Set) Manifests(files map[string][]byte) ([]byte, error) {
 	if size > maxSecretBytes {
 		return nil, fmt.Errorf("the files of %s take %d bytes, and a Secret holds %d", s.Name, size, maxSecretBytes)
 	}
+	return s.render("", files)
+}
+
+// Claims returns the manifests of the nodes' volumes, or nil if they have no zones, and the StatefulSet makes them.
+// They are apart from the others, which are applied again and again, as a claim may have been enlarged since.
+func (s *Set) Claims() ([]byte, error) {
+	if s.Dir == "" || s.Members[0].Zone == "" {
+		return nil, nil
+	}
+	return s.render("claims", nil)
+}
+
+func (s *Set) render(name string, files map[string][]byte) ([]byte, error) {
 	functions := template.FuncMap{
 		"plus": func(a, b int) int { return a + b },
 		"quote": func(v any) (string, error) { // JSON is YAML, and has bytes in base64, as a Secret does
@@ -112,7 +125,7 @@ func (s *Set) Manifests(files map[string][]byte) ([]byte, error) {
 		"classOf": func(m Member) string { return strings.ReplaceAll(s.StorageClass, "{zone}", m.Zone) },
 	}
 	var out bytes.Buffer
-	err := template.Must(template.New("").Funcs(functions).Parse(templateText)).Execute(&out, struct {
+	err := template.Must(template.New("").Funcs(functions).Parse(templateText)).ExecuteTemplate(&out, name, struct {
 		*Set
 		Port, ClusterPort int
 		Files             map[string][]byte
