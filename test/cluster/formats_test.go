@@ -127,7 +127,7 @@ func TestFoldersOfEarlierVersionsOpen(t *testing.T) {
 			w := startWith(t, dev.Options{Dir: dir})
 			release, amid, _ := strings.Cut(strings.TrimSuffix(filepath.Base(path), ".zip"), "-")
 			w.expectFoldersUsed(release, amid)
-			w.expectFounding(founded)
+			w.expectFounding(founded, release)
 			switch amid {
 			case "load":
 				w.expectPurchasesKept(filepath.Join(dir, fixtureBuyers))
@@ -139,7 +139,7 @@ func TestFoldersOfEarlierVersionsOpen(t *testing.T) {
 			}
 			w.expectFixtureData()
 			if release >= "v0.2.0" {
-				w.expectReceiptsHonoured(filepath.Join(dir, fixtureReceipts))
+				w.expectReceiptsHonoured(filepath.Join(dir, fixtureReceipts), release)
 			}
 		})
 	}
@@ -164,9 +164,9 @@ func TestFoldersOfEarlierVersionsOpenBesideEmptyOnes(t *testing.T) {
 			}
 			founded := foundingOf(t, dir)
 			w := startWith(t, dev.Options{Dir: dir})
-			w.expectFounding(founded)
+			w.expectFounding(founded, release)
 			w.expectFixtureData()
-			w.expectReceiptsHonoured(filepath.Join(dir, fixtureReceipts))
+			w.expectReceiptsHonoured(filepath.Join(dir, fixtureReceipts), release)
 		})
 	}
 }
@@ -197,13 +197,21 @@ func foundingOf(t *testing.T, dir string) string {
 	return id
 }
 
-// expectFounding shows that no order was needed. A dev cluster gives one if it is asked to.
-func (w world) expectFounding(id string) {
+// notesItsPlace reports whether a release's folders know that unpacking has moved them. As after any move of
+// all regions, they then need an order, which ends older sessions.
+func notesItsPlace(release string) bool { return release >= "v0.7.0" }
+
+// expectFounding shows that no other order was needed. A dev cluster gives one if it is asked to.
+func (w world) expectFounding(id, release string) {
 	for _, n := range w.cluster.Nodes {
 		if saved, err := os.ReadFile(filepath.Join(n.Dir, "founding")); !strings.Contains(string(saved), id) {
 			w.Errorf("the founding of %s is %q, %v", n.Name, saved, err)
 		}
-		if strings.Contains(w.logOf(n.Name), "an operator has declared") {
+		log := w.logOf(n.Name)
+		if notesItsPlace(release) {
+			log = strings.ReplaceAll(log, "an operator has declared a node's former folders lost", "")
+		}
+		if strings.Contains(log, "an operator has declared") {
 			w.Errorf("%s was given an order", n.Name)
 		}
 	}
@@ -220,11 +228,14 @@ var interruptions = map[string]string{
 	"v0.5.0-copy":    "a copy of the data",
 	"v0.5.0-merge":   "a copy of the data",
 	"v0.6.0-copy":    "a copy of the data",
+	"v0.7.0-copy":    "a copy of the data",
+	"v0.7.0-merge":   "a copy of the data",
 	"v0.2.0-rebuild": "rebuilding",
 	"v0.3.0-rebuild": "rebuilding",
 	"v0.4.0-rebuild": "rebuilding",
 	"v0.5.0-rebuild": "rebuilding",
 	"v0.6.0-rebuild": "rebuilding",
+	"v0.7.0-rebuild": "rebuilding",
 }
 
 func (w world) expectFoldersUsed(release, amid string) {
@@ -314,7 +325,7 @@ func (w world) answer(at string, args ...any) (got any) {
 	return got
 }
 
-func (w world) expectReceiptsHonoured(path string) {
+func (w world) expectReceiptsHonoured(path, release string) {
 	var receipts []receipt
 	text, err := os.ReadFile(path)
 	w.must(err)
@@ -329,7 +340,12 @@ func (w world) expectReceiptsHonoured(path string) {
 				}
 			}
 			expect(" [OK 70]]", charge(r.Tag)...) // run again, it would be aborted
-			expect(" [70]]", "HS.DO", r.Tag, "SESSION", r.Token, "RUN", 2, "GET", "balance"+r.Tag)
+			if notesItsPlace(release) {
+				w.expectBadToken(r.Token, "balance"+r.Tag)
+				expect("70", "GET", "balance"+r.Tag)
+			} else {
+				expect(" [70]]", "HS.DO", r.Tag, "SESSION", r.Token, "RUN", 2, "GET", "balance"+r.Tag)
+			}
 			expect("0", "EXISTS", "overdue"+r.Tag)
 		}
 	}

@@ -43,7 +43,7 @@ func (c *Cluster) awaitReady(ctx context.Context) error {
 			if strings.Contains(why.Error(), "`homestead found`") {
 				why = errors.Join(why, n.order(ctx, "FOUND"))
 			}
-			if !strings.Contains(why.Error(), "last served from") {
+			if !c.awaitsFolders(ctx, why) {
 				lastOtherwise = time.Now()
 			} else if time.Since(lastOtherwise) >= movedAfter {
 				c.confirmMove(ctx)
@@ -60,6 +60,14 @@ func (c *Cluster) awaitReady(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// awaitsFolders asks all nodes on behalf of a follower, as only a leader says what a recovery waits for.
+func (c *Cluster) awaitsFolders(ctx context.Context, why error) bool {
+	if strings.Contains(why.Error(), "the entries that the cell may have forgotten") {
+		why = errors.Join(why, CheckReady(ctx, c.Manifest().Nodes...))
+	}
+	return strings.Contains(why.Error(), "last served from")
 }
 
 // movedAfter is how long a wait for folders must last to show that they have moved. One can
