@@ -225,6 +225,9 @@ func (c *regionChange) notWorking() string {
 }
 
 func (c *regionChange) remove(ctx context.Context) error {
+	if err := c.introduce(ctx, c.takesPart); err != nil {
+		return err
+	}
 	if c.at(membership.Member) {
 		if err := c.awaitBriefly(ctx, func() string {
 			if names := c.notWorking(); names != "" {
@@ -253,27 +256,41 @@ func (c *regionChange) awaitBriefly(ctx context.Context, obstacle func() string)
 }
 
 func (c *regionChange) add(ctx context.Context) error {
-	if c.region.Name == "" || c.at(membership.Listed) {
-		if err := c.relistAll(ctx); err != nil {
-			return err
-		} else if err := c.send(ctx, c.options.Addr, "LIST-REGION"); err != nil { // which may be a gateway's
-			return err
-		}
-		began := time.Now()
-		if err := c.await(ctx, func() error {
-			if err := c.askRegion(ctx); err != nil || time.Since(began) > newRegionTimeout {
-				return err
-			} else if c.region.Name == "" {
-				return errRestarting
-			} else if len(c.region.Unlisting) == 0 {
-				return nil
-			}
-			return fmt.Errorf("waiting for %d nodes, such as %s, to report that they know of %s", len(c.region.Unlisting), c.region.Unlisting[0], c.name)
-		}); err != nil {
-			return err
-		}
+	if err := c.introduce(ctx, func(string) bool { return true }); err != nil {
+		return err
 	}
 	return c.order(ctx, "ADD-REGION", membership.Member, c.name+" is a member. Send its users there, and their homes will follow them.")
+}
+
+// introduce has every node list a region that has had no order yet, and waits for some to report that.
+func (c *regionChange) introduce(ctx context.Context, awaited func(node string) bool) error {
+	if c.region.Name != "" && !c.at(membership.Listed) {
+		return nil
+	}
+	if err := c.relistAll(ctx); err != nil {
+		return err
+	} else if err := c.send(ctx, c.options.Addr, "LIST-REGION"); err != nil { // which may be a gateway's
+		return err
+	}
+	began := time.Now()
+	return c.await(ctx, func() error {
+		if err := c.askRegion(ctx); err != nil || time.Since(began) > newRegionTimeout {
+			return err
+		} else if c.region.Name == "" {
+			return errRestarting
+		}
+		if left := slices.DeleteFunc(c.region.Unlisting, func(node string) bool { return !awaited(node) }); len(left) > 0 {
+			return fmt.Errorf("waiting for %d nodes, such as %s, to report that they know of %s", len(left), left[0], c.name)
+		}
+		return nil
+	})
+}
+
+// takesPart reports whether a node is of a region that has been added.
+func (c *regionChange) takesPart(node string) bool {
+	return slices.ContainsFunc(c.cluster.Regions, func(r status.Region) bool {
+		return slices.ContainsFunc(r.Nodes, func(n status.NodeHealth) bool { return n.Name == node })
+	})
 }
 
 func (c *regionChange) unready() string {

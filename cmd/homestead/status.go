@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/redis/go-redis/v9"
@@ -77,11 +78,23 @@ func askCluster(ctx context.Context, options redis.Options) (status.Cluster, err
 	return cluster, ctx.Err()
 }
 
+// askRoster turns to the nodes, if the process at the address may lack a region that has been added.
 func askRoster(ctx context.Context, options redis.Options) (roster status.Roster, err error) {
 	if err = askJSON(ctx, options, "NODES", &roster); err != nil {
-		err = fmt.Errorf("%s: %w", options.Addr, err)
+		return roster, fmt.Errorf("%s: %w", options.Addr, err)
+	} else if roster.Whole {
+		return roster, nil
 	}
-	return roster, err
+	others, _ := askEach[status.Roster](ctx, options, roster.Addrs(), "NODES") // the caller meets any silent node again
+	for _, other := range others {
+		known := func(region string) bool {
+			return slices.Contains(roster.Regions, region) || roster.Stages[region] != ""
+		}
+		if other.Cluster == roster.Cluster && len(slices.DeleteFunc(slices.Clone(other.Regions), known)) > 0 {
+			roster = other
+		}
+	}
+	return roster, nil
 }
 
 // askEach returns the answer of the process at each address, or why there is none.

@@ -81,6 +81,9 @@ func (n *node) startHost() (stop func(), err error) {
 
 	stopping := make(chan struct{})
 	go n.loop.run(n.host, stopping)
+	if p.IsGateway() {
+		go n.reportTroubles(stopping)
+	}
 	return func() {
 		close(stopping)
 		<-n.loop.Done()

@@ -38,7 +38,7 @@ func (n *node) status() status.Node {
 		s.Refusal = fmt.Sprintf("a peer answers, but they cannot connect (compare their releases, certificates and cluster files, and check the MTU between them): %v", err)
 	}
 	s.Certificate, s.Reload = n.credentials.Expiring(), n.credentials.Refusal()
-	s.LimitsMet = n.server.Refusals.LimitsMet()
+	s.LimitsMet, s.Gateways = n.server.Refusals.LimitsMet(), n.transport.GatewayReports()
 	informed := true
 	n.onHost(func() {
 		informed = n.config.IsGateway() || n.host.Placed()
@@ -80,6 +80,7 @@ func (n *node) roster() status.Roster {
 	}
 	n.onHost(func() {
 		m := n.host.Directory().Membership()
+		r.Whole = m.Check(cluster) == nil
 		for region, name := range cluster.Regions {
 			if stage := m.Stage(topology.Region(region)); stage != membership.Member {
 				r.Stages[name] = stage.String()

@@ -54,6 +54,8 @@ type hello struct {
 	Padding      []byte     // which fills a packet
 	Residence    uint64     // see Residences
 	Landmarks    []landmark // of a dialler whose file lacks the address
+	// Gateways has a gateway's own report in its Probe, and those of outdated ones in the answer to any.
+	Gateways []GatewayReport
 }
 
 func (h *hello) Code(c *wire.Codec) {
@@ -88,6 +90,9 @@ func (h *hello) Code(c *wire.Codec) {
 	}
 	if !c.Decoding() || c.More() {
 		wire.Ints(c, &h.Landmarks, maxLandmarks)
+	}
+	if !c.Decoding() || c.More() {
+		wire.Slice(c, &h.Gateways, maxReports, (*GatewayReport).code)
 	}
 	c.Require(h.Region < topology.MaxRegions && h.Class < classCount)
 }
@@ -141,16 +146,18 @@ func (t *Transport) hello(ch *channel, c *connection) hello {
 
 // needs returns the version that a peer must read. A node must read what others
 // store, but a gateway only what is written for it, and the session tokens, whose key
-// depends on the format that the cluster began in.
+// depends on the format that the cluster began in. See also gatewaysNeed.
 func (t *Transport) needs(peer topology.NodeID) wire.Version {
-	format := t.options.Format
+	version := func(format func() wire.Version) wire.Version {
+		if format == nil {
+			return wire.Oldest
+		}
+		return max(format(), wire.Oldest)
+	}
 	if peer >= FirstGatewayID {
-		format = t.options.FirstFormat
+		return max(version(t.options.FirstFormat), min(version(t.options.Format), gatewaysNeed))
 	}
-	if format == nil {
-		return wire.Oldest
-	}
-	return max(format(), wire.Oldest)
+	return version(t.options.Format)
 }
 
 // check says why this process will not talk to the sender of a hello.
@@ -215,10 +222,12 @@ func (t *Transport) ask(c *connection, h hello, address string) (err error) {
 func (t *Transport) welcome(raw net.Conn) error {
 	return t.handshake(raw, true, func(c *connection) (_ *channel, err error) {
 		if c.peer, err = readHello(c.stream); err == nil {
+			t.noteGateway(&c.peer, raw.RemoteAddr())
 			err = t.check(c.peer)
 		}
 		if err == nil && c.peer.Probe {
 			answer := t.greeting(c.peer.From)
+			answer.Gateways = t.outdatedGateways()
 			if t.options.Founding != nil {
 				answer.Founding = t.options.Founding()
 			}

@@ -214,14 +214,14 @@ func (t *Transport) findRival(claimant *hello, addresses []string, harmless []In
 }
 
 // probe returns the hello of whoever answers to a name at an address, or else an empty one.
-func (t *Transport) probe(id topology.NodeID, address string) (answer hello, err error) {
+func (t *Transport) probe(id topology.NodeID, address string, reports ...GatewayReport) (answer hello, err error) {
 	raw, err := t.connect(address)
 	if err != nil {
 		return answer, err
 	}
 	err = t.handshake(raw, false, func(c *connection) (*channel, error) {
 		question := t.greeting(id)
-		question.Probe = true
+		question.Probe, question.Gateways = true, reports
 		err := t.ask(c, question, address)
 		if err == nil {
 			answer = c.peer

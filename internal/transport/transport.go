@@ -158,6 +158,7 @@ type Transport struct {
 	endpoint  *endpoint // or nil
 	registry  registry
 	landmarks landmarks
+	reports   gatewayReports
 	loops     loops
 	doubts    chan struct{}      // see doubtPaths
 	probes    singleflight.Group // see confirm
@@ -270,19 +271,6 @@ func (t *Transport) Stats() Stats {
 	}
 }
 
-// Gateways counts those that are connected.
-func (t *Transport) Gateways() int {
-	t.mu.RLock()
-	defer t.mu.RUnlock()
-	gateways := map[topology.NodeID]bool{}
-	for key, ch := range t.channels {
-		if key.peer >= FirstGatewayID && ch.isConnected() {
-			gateways[key.peer] = true
-		}
-	}
-	return len(gateways)
-}
-
 // channel finds or makes a channel. It returns nil after Close.
 func (t *Transport) channel(key channelKey) *channel {
 	t.mu.RLock()
@@ -326,6 +314,7 @@ func (t *Transport) sweepLoop() {
 	for t.pause(sweepInterval) {
 		t.sweep(idleTimeout)
 		t.dropDistrusted()
+		t.dropOutdated()
 	}
 }
 

@@ -24,15 +24,26 @@ import (
 	"github.com/homestead-db/homestead/internal/lab/dev/devtest"
 )
 
-// previousVariable names the previous release's program, which .ci/run builds from the history.
-const previousVariable = "HOMESTEAD_TEST_PREVIOUS"
+// These name the programs of v0.7.0 and v0.6.0, which .ci/run builds from the history.
+const previousVariable, oldestVariable = "HOMESTEAD_TEST_PREVIOUS", "HOMESTEAD_TEST_OLDEST"
 
-// The previous release writes the cluster's files and founds it, so those are its own too.
-func TestThePreviousReleaseIsUpgradedAndPutBackWithoutAStop(t *testing.T) {
-	previous := os.Getenv(previousVariable)
-	if previous == "" {
-		t.Skip(previousVariable, "is not set")
+func programIn(t *testing.T, variable string) string {
+	if os.Getenv(variable) == "" {
+		t.Skip(variable, "is not set")
 	}
+	return os.Getenv(variable)
+}
+
+func TestThePreviousReleaseIsUpgradedAndPutBackWithoutAStop(t *testing.T) {
+	upgradeAndPutBack(t, programIn(t, previousVariable), wire.Newest-1)
+}
+
+func TestTheOldestSpokenReleaseIsUpgradedAndPutBackWithoutAStop(t *testing.T) {
+	upgradeAndPutBack(t, programIn(t, oldestVariable), wire.Oldest)
+}
+
+// upgradeAndPutBack has the earlier release write the cluster's files and found it, so those are its own too.
+func upgradeAndPutBack(t *testing.T, previous string, format wire.Version) {
 	this, installed := devtest.Binary(t), filepath.Join(t.TempDir(), "homestead")
 	if err := os.Symlink(previous, installed); err != nil {
 		t.Fatal(err)
@@ -78,19 +89,28 @@ func TestThePreviousReleaseIsUpgradedAndPutBackWithoutAStop(t *testing.T) {
 
 	gateway, err := w.cluster.StartGateway(t.Context(), usEast, previous) // which nobody upgrades
 	w.must(err)
-	defer func() { w.must(gateway.Stop()) }()
+	stopGateway := sync.OnceFunc(func() { w.must(gateway.Stop()) })
+	defer stopGateway()
 	var addrs []string
 	for _, n := range w.cluster.NodesOf(usEast) {
 		addrs = append(addrs, n.Addr)
 	}
 
 	w.underLoad(func() {
-		defer w.countThrough(addrs, []string{gateway.Addr})()
+		stopCounting := w.countThrough(addrs, []string{gateway.Addr})
+		defer stopCounting()
 		rollOut(this, 1)
-		w.awaitFormats(wire.Oldest, wire.Newest)
-		expectOutput("status", "homestead finish-upgrade --addr")
+		w.awaitFormats(format, wire.Newest)
 		rollOut(previous, len(w.cluster.Regions))
 		rollOut(this, len(w.cluster.Regions))
+		if format == wire.Oldest { // whose sessions have no date
+			expectOutput("status", "Upgrade or stop the gateways at")
+			expectOutput("finish-upgrade", "nothing has changed, as the gateways at")
+			stopCounting()
+			stopGateway()
+			defer w.countThrough(addrs)()
+		}
+		expectOutput("status", "homestead finish-upgrade --addr")
 		expectOutput("finish-upgrade", "The upgrade is finished")
 		w.awaitFormats(wire.Newest, wire.Newest)
 		if output := operate("status"); strings.Contains(output, "finish-upgrade") {
@@ -157,13 +177,14 @@ func startPrevious(t *testing.T, previous, program string) string {
 	devtest.TakeTurn(t)
 	dir := t.TempDir()
 	supervisor := exec.Command(previous, "dev", "--dir", dir, "--port", "0", "--shards", "3", "--binary", program)
-	supervisor.Stderr = t.Output()
+	var said strings.Builder // which has a line for each stop, and would bury the cause of a failure
+	supervisor.Stderr = &said
 	if err := supervisor.Start(); err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() {
 		if err := errors.Join(supervisor.Process.Signal(syscall.SIGTERM), supervisor.Wait()); err != nil {
-			t.Error("stop the cluster:", err)
+			t.Error("stop the cluster:", err, said.String())
 		}
 	})
 	manifest := filepath.Join(dir, dev.ManifestName)

@@ -120,6 +120,9 @@ func TestTheNextReleaseRollsOut(t *testing.T) {
 		restart(next, "kill", last)
 		w.awaitFormats(wire.Newest, wire.Newest+1)
 		restart(this, "kill", first)
+		if err := w.do(last, "HS.ADMIN", "FINISH-UPGRADE").Err(); err == nil || !strings.Contains(err.Error(), first) {
+			t.Fatalf("just after %s went back, the order to finish got %v", first, err)
+		}
 		w.awaitFormats(wire.Newest, wire.Newest+1, first)
 		writeAndRead(first)
 

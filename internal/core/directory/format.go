@@ -39,6 +39,11 @@ func checkUpgraded(records ...*Record) error {
 	if len(names) == 0 {
 		return nil
 	}
+	return NotUpgraded(names)
+}
+
+// NotUpgraded refuses that order for some nodes.
+func NotUpgraded(names []string) error {
 	return fmt.Errorf("nothing has changed, as these nodes are not known to read format %d: %s. "+
 		"Upgrade them, or drain any that is gone for good. An upgraded node is known a few seconds after all its replicas have caught up", wire.Newest, briefly(names))
 }

@@ -125,16 +125,30 @@ func (d *Directory) check(o Order) error {
 	return nil
 }
 
-// unlisting returns the nodes that would have a part in adding a region, and are not known to have it in their files.
-func (d *Directory) unlisting(region topology.Region) (names []string) {
+// unlisting returns the nodes that would have a part in an order, and are not known to have its region in their files.
+func (d *Directory) unlisting(o Order) (names []string) {
+	m := d.Membership()
+	if m.Stage(o.Region) != membership.Listed {
+		return nil
+	}
 	for _, r := range d.records {
 		for _, n := range r.Nodes {
-			if (r.Region == region || d.Membership().Present().Has(r.Region)) && len(d.Cluster.Founded())+n.Added <= int(region) {
+			needed := m.Present().Has(r.Region) || o.Add && r.Region == o.Region && !d.canSpare(r, n.ID)
+			if needed && len(d.Cluster.Founded())+n.Added <= int(o.Region) {
 				names = append(names, n.Name)
 			}
 		}
 	}
 	return names
+}
+
+// canSpare reports whether one of a new region's first nodes has been taken out of the description, and every cell
+// can begin without all such. It is then replaced like any node that is gone.
+func (d *Directory) canSpare(r *Record, id topology.NodeID) bool {
+	gone := func(id topology.NodeID) bool {
+		return slices.ContainsFunc(d.Cluster.Nodes, func(n topology.Node) bool { return n.ID == id && n.PeerAddr == "" })
+	}
+	return gone(id) && !slices.ContainsFunc(r.Cells, func(p Placement) bool { return p.stuck(gone) })
 }
 
 // Give stores an order, and calls done with the outcome.
@@ -143,8 +157,8 @@ func (d *Directory) Give(o Order, done func(error)) {
 	if err := d.check(o); err != nil || m.Reached(o.stage()).Has(o.Region) {
 		done(err)
 		return
-	} else if names := d.unlisting(o.Region); o.Add && len(names) > 0 {
-		done(Refuse("these nodes are not known to run with a topology.toml that lists the region: %s", briefly(names)))
+	} else if names := d.unlisting(o); len(names) > 0 {
+		done(Refuse("these nodes are not known to run with a topology.toml that lists the region: %s. Any that is no longer described must be described and started, and can be replaced afterwards", briefly(names)))
 		return
 	}
 	name, key := d.orderKey(m)
@@ -204,7 +218,7 @@ func (d *Directory) Regions() (all []RegionStatus) {
 	for region := range topology.Region(len(d.records)) {
 		s := RegionStatus{Name: d.Cluster.Regions[region], Stage: m.Stage(region).String(), Shards: map[string]int{}}
 		if m.Stage(region) == membership.Listed {
-			s.Unlisting = d.unlisting(region)
+			s.Unlisting = d.unlisting(Order{Region: region, Add: true})
 		} else if m.Changing().Has(region) {
 			for _, l := range d.table.leads {
 				s.Shards[m.Merge(l.Membership).Stage(region).String()]++

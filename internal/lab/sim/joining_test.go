@@ -105,3 +105,29 @@ func TestNobodyWaitsForARegionThatIsNoLongerDescribed(t *testing.T) {
 		w.must(w.write(w.gateway(usWest), partition))
 	})
 }
+
+func TestARegionThatSomeNodesDoNotListCannotBeRemovedYet(t *testing.T) {
+	playOn(t, growingLayout(), 1, func(w *world) {
+		p := w.nodesIn(usWest)[0]
+		p.file = nil
+		w.kill(p)()
+		w.run(5 * second)
+		outcome := p.give(removing(euNorth))
+		w.run(2 * second)
+		w.expect(*outcome != nil && strings.Contains((*outcome).Error(), "not known to run with"), "the order ended in %v", *outcome)
+		w.carryOut(removing(euNorth))
+	})
+}
+
+func TestARegionIsAddedWithoutANodeThatIsNoLongerDescribed(t *testing.T) {
+	l := growingLayout()
+	l.nodesPerRegion = 4
+	playOn(t, l, 1, func(w *world) {
+		typo := w.nodesIn(euNorth)[0]
+		restart := w.wipe(typo)
+		w.cluster.Nodes[typo.node.ID-1].PeerAddr = ""
+		w.carryOut(adding(euNorth))
+		w.cluster.Nodes[typo.node.ID-1] = typo.node
+		restart()
+	})
+}

@@ -72,7 +72,8 @@ func (c Cluster) advice(flags []string) []string {
 		a.add(unlessTrue, "If it is new", a.order("", "found"))
 	}
 	a.about(c.waitingFor("a sound copy in place"), "Let %s fetch sound data from other replicas. If none has any, put back a sound folder, or restore a backup")
-	unexplained := len(a.steps) == 0 && !c.Healthy
+	a.mendGateways()
+	unexplained := len(a.steps) == 0 && !c.Healthy && len(c.namesOf(func(n NodeHealth) bool { return n.Reload != "" })) == 0
 	if a.heedWarnings(); unexplained {
 		a.add(safe, "No order applies. Unless a line above says what to do, wait, and ask again")
 	}

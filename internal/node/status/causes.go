@@ -3,6 +3,7 @@ package status
 import (
 	"fmt"
 	"iter"
+	"maps"
 	"regexp"
 	"slices"
 	"strings"
@@ -93,6 +94,7 @@ func (c Cluster) causes() (lines []string) {
 	waits(true)
 	trouble("", func(n NodeHealth) string { return n.Reload })
 	trouble("", func(n NodeHealth) string { return n.Certificate })
+	lines = append(lines, c.gatewayTroubles()...)
 	waits(false)
 	trouble("", func(n NodeHealth) string { return n.Clock })
 	for _, r := range c.Regions {
@@ -122,6 +124,9 @@ func (c Cluster) clusterTroubles() (lines []string) {
 			awaited = "the founding of those that have data"
 		}
 		lines = append(lines, fmt.Sprintf("%d of the nodes have empty folders, and are waiting for %s", empty, awaited))
+	}
+	for _, name := range slices.Sorted(maps.Keys(c.Changing)) {
+		lines = append(lines, fmt.Sprintf("%s: is still %s, and needs every other region for its next step", name, c.Changing[name]))
 	}
 	var versions []string
 	for n := range c.nodes() {

@@ -5,14 +5,17 @@ package status
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 
+	"github.com/homestead-db/homestead/internal/base/membership"
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/core/cell"
 	"github.com/homestead-db/homestead/internal/core/clock"
 	"github.com/homestead-db/homestead/internal/core/outbox"
 	"github.com/homestead-db/homestead/internal/core/receiver"
+	"github.com/homestead-db/homestead/internal/transport"
 )
 
 // A Member is a node, as HS.ADMIN NODES lists it.
@@ -29,6 +32,8 @@ type Roster struct {
 	Regions []string `json:"regions"`
 	Shards  int      `json:"shards"`
 	Nodes   []Member `json:"nodes"`
+	// Whole says that the process knows of no region that its own file lacks. v0.7.0 never says so.
+	Whole bool `json:"whole,omitempty"`
 	// Stages has those of the regions that are not members. Regions leaves out any that take no part.
 	Stages map[string]string `json:"stages,omitempty"`
 	// FoundingZones are those that each region began with.
@@ -77,6 +82,8 @@ type Node struct {
 	Certificate string `json:"certificate,omitempty"`
 	// Reload says why it keeps its former users and certificates, though their files have changed.
 	Reload string `json:"reload,omitempty"`
+	// Gateways are those that it knows to be in trouble.
+	Gateways []transport.GatewayReport `json:"gateways,omitempty"`
 }
 
 // An Answer is a node's status, or else why there is none.
@@ -90,11 +97,16 @@ type Cluster struct {
 	Cluster string `json:"cluster"`
 	Shards  int    `json:"shards"`
 	// Healthy is true if every node is ready, and every cell has a leader, three live replicas in as many zones as its region has, and room.
+	// No region may be joining or leaving, no process may have refused its files, and no gateway may be refused.
 	Healthy bool          `json:"healthy"`
 	Regions []Region      `json:"regions"`
 	Lanes   []Lane        `json:"lanes"`
 	Backup  *BackupHealth `json:"backup,omitempty"`
 	Events  outbox.Status `json:"events,omitzero"`
+	// Gateways are those that are in trouble.
+	Gateways []transport.GatewayReport `json:"gateways,omitempty"`
+	// Changing has the stage of each region that is being added or removed.
+	Changing map[string]string `json:"changing,omitempty"`
 	// Full are the regions whose lack of room has writes refused.
 	Full []string `json:"full,omitempty"`
 	// Foundings lists the nodes of each, if their data is of more than one.
@@ -168,13 +180,24 @@ func Summarize(roster Roster, answers []Answer) Cluster {
 		c.Regions = append(c.Regions, region)
 		c.Lanes = append(c.Lanes, summarizeLane(name, roster, answers))
 		c.Healthy = c.Healthy && region.ReadyNodes == len(region.Nodes) && region.LedCells == roster.Shards && len(region.ShortCells)+len(region.CrowdedCells) == 0
+		c.Healthy = c.Healthy && !slices.ContainsFunc(region.Nodes, func(n NodeHealth) bool { return n.Reload != "" })
 	}
 	c.JudgeService(nil)
 	notDue := func(a Answer) bool { return a.Status.Founding == "" || a.Status.Reads <= a.Status.Format }
 	if len(answers) > 0 && !slices.ContainsFunc(answers, notDue) {
 		c.FinishUpgradeAt = roster.Nodes[0].Addr
 	}
+	c.summarizeGateways(answers)
+	c.summarizeChanges(roster)
 	return c
+}
+
+func (c *Cluster) summarizeChanges(roster Roster) {
+	c.Changing = maps.Clone(roster.Stages)
+	maps.DeleteFunc(c.Changing, func(_, stage string) bool {
+		return stage == membership.Listed.String() || stage == membership.Removed.String()
+	})
+	c.Healthy = c.Healthy && len(c.Changing) == 0
 }
 
 // withoutImpostors takes no process for the node whose address it has inherited.
