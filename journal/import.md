@@ -18,6 +18,8 @@ Only a key that takes several writes uses `ONCE`, as `RPUSH` must not run twice.
 
 ## Overwriting nothing
 
+This first design [did overwrite](bug-import-overwrites-a-new-key.md), and [its verdict was false](bug-follow-misses-consumer-groups.md). Those two pages have what replaced it.
+
 "The cluster was empty at the start" is not enough to allow deleting: a resumed import would delete what an application had written since. The state file lists a hash of each key before it is first written, and only those are ever replaced or deleted.
 
 The comparison repairs nothing. An operator may have switched the application over at the cut-over, and a repair would undo its writes.

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/redis/activity"
 	"github.com/homestead-db/homestead/internal/redis/command"
 	"github.com/homestead-db/homestead/internal/redis/resp"
@@ -25,6 +26,10 @@ func (c *conn) info(wanted [][]byte) error {
 	loading := 0
 	if s.options.Closed != "" {
 		loading = 1
+	}
+	format := wire.Newest
+	if s.options.Format != nil {
+		format = s.options.Format()
 	}
 	heap, resident := activity.Memory()
 	user, system := activity.ProcessorTime()
@@ -56,7 +61,7 @@ func (c *conn) info(wanted [][]byte) error {
 		{"Commandstats", nil},
 		{"Cluster", resp.Fields{
 			"cluster_enabled", 1, "cluster_fingerprint", fmt.Sprintf("%.8x", sha256.Sum256([]byte(s.options.Cluster.ID))),
-			"regions", strings.Join(s.regionNames(), ","),
+			"regions", strings.Join(s.regionNames(), ","), "cluster_format", format,
 		}},
 		{"Keyspace", nil},
 		{"Serving", nil},

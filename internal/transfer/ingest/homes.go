@@ -11,7 +11,7 @@ import (
 	"slices"
 	"strings"
 
-	"golang.org/x/sync/errgroup"
+	"github.com/redis/go-redis/v9"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
@@ -79,7 +79,7 @@ func (j *job) eachHome(visit func(name []byte, region string) error) error {
 }
 
 // moveHomes comes last, as the import's own writes would draw the homes back. It moves only partitions that it
-// has keys in, and none that is pinned, as a move would remove the pin.
+// has keys in, and none that is pinned.
 func (j *job) moveHomes(ctx context.Context) error {
 	if j.Homes == "" {
 		return nil
@@ -99,69 +99,24 @@ func (j *job) moveHomes(ctx context.Context) error {
 	partitions := func(n int64) string { return strings.Replace(progress.Keys(n), "key", "partition", 1) }
 	meter := progress.New(j.Out, "Moving homes", partitions, total)
 	defer meter.Stop()
-	movers, ctx := errgroup.WithContext(ctx)
-	movers.SetLimit(load.Workers)
 	var pinned set[string]
-	var waiting []move
-	send := func() {
-		moves := waiting
-		waiting = nil
-		movers.Go(func() error {
-			defer meter.Add(int64(len(moves)))
-			return j.move(ctx, moves, &pinned)
-		})
-	}
+	loader := j.Cluster.NewLoader(ctx)
 	err := eachOwn(func(name []byte, region string) error {
-		if waiting = append(waiting, move{name, region}); len(waiting) == batchMoves {
-			send()
-		}
-		return context.Cause(ctx)
+		meter.Add(1)
+		return loader.Do(name, load.Command{"HS.MOVE", name, region, "KEEPPIN"}, func(answer *redis.Cmd) error {
+			if redis.HasErrorPrefix(answer.Err(), "PINNED") {
+				pinned.put(string(name), true)
+			} else if answer.Err() != nil {
+				return fmt.Errorf("moving %s: %w", quote(name), answer.Err())
+			}
+			return nil
+		})
 	})
-	send()
-	if err = cmp.Or(movers.Wait(), err); err != nil {
+	if err = cmp.Or(loader.Flush(), err); err != nil {
 		return err
 	}
 	if meter.Done(); pinned.size() > 0 {
 		say(j.Out, "A pin keeps %s in another region than %s names: %s", partitions(pinned.size()), j.Homes, examples(pinned.all()))
 	}
 	return nil
-}
-
-const batchMoves = 256
-
-type move struct {
-	partition []byte
-	region    string
-}
-
-// move makes some moves, and notes the partitions that are pinned elsewhere.
-func (j *job) move(ctx context.Context, moves []move, pinned *set[string]) error {
-	var reads, questions, orders []load.Command
-	for _, m := range moves {
-		reads = append(reads, load.Atomically(m.partition, []any{"READ", "strong"}, load.Command{"EXISTS", m.partition}))
-		questions = append(questions, load.Command{"HS.HOME", m.partition})
-	}
-	if err := j.Cluster.RunAll(ctx, reads); err != nil { // after which this region knows of every pin so far
-		return err
-	}
-	routes, err := j.Cluster.Run(ctx, questions)
-	if err != nil {
-		return err
-	}
-	for i, m := range moves {
-		words, err := routes[i].Slice()
-		if err != nil {
-			return fmt.Errorf("finding the home of %s: %w", quote(m.partition), err)
-		}
-		route := map[any]any{}
-		for pair := range slices.Chunk(words, 2) {
-			route[pair[0]] = pair[len(pair)-1]
-		}
-		if route["pinned"] == int64(0) {
-			orders = append(orders, load.Command{"HS.MOVE", m.partition, m.region})
-		} else if route["lane"] != m.region {
-			pinned.put(string(m.partition), true)
-		}
-	}
-	return j.Cluster.RunAll(ctx, orders)
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strconv"
 	"time"
 
 	"github.com/homestead-db/homestead/internal/base/progress"
@@ -60,6 +61,9 @@ func Run(ctx context.Context, o Options) (err error) {
 	j := &job{Options: o}
 	if err := j.eachHome(func([]byte, string) error { return nil }); err != nil {
 		return err
+	}
+	if format, _ := strconv.Atoi(o.Cluster.Info["cluster_format"]); o.Homes != "" && format < 7 {
+		return errors.New("--homes is off until the cluster's upgrade is finished, as it could remove pins: see `homestead status`")
 	}
 	if j.ledger, err = openLedger(o.State, fmt.Sprintf("%q %d %q %q", o.SourceName, o.Database, o.Cluster.Info["cluster_fingerprint"], o.Tags)); err != nil {
 		return err
