@@ -27,6 +27,9 @@ const TooCold = Overload + "the disk was not read in time"
 // DiskBusy is the cause for refusing one that would have to wait too long for it.
 const DiskBusy = Overload + "calls are arriving faster than the disk can be read"
 
+// Superseded is the cause for which a home declines a call that its sender's next leader may have passed.
+const Superseded = "the shard's leader changed while the call was on its way to the partition's home"
+
 // An ID names a forwarded call to its sender.
 type ID struct{ Channel, Number uint64 }
 
@@ -57,8 +60,10 @@ type ForwardRequest struct {
 	// Incidental says that the call is no sign of where the user is.
 	Incidental bool
 	// Queued says that the call has its place behind one that only the home can answer.
-	Queued  bool
-	Request *Request
+	Queued bool
+	// ReplyApart lets a large reply be left out of the receipt in the lane.
+	ReplyApart bool
+	Request    *Request
 }
 
 // Logged reports whether the lane will record how the request ended.
@@ -77,6 +82,9 @@ func (m *ForwardRequest) Code(c *wire.Codec) {
 	c.Bool(&m.Incidental)
 	if c.Since(5) {
 		c.Bool(&m.Queued)
+	}
+	if c.Since(7) {
+		c.Bool(&m.ReplyApart)
 	}
 	if c.Decoding() {
 		m.Request = new(Request)

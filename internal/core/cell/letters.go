@@ -15,7 +15,7 @@ import (
 type lastRequest struct {
 	servingTerm ServingTerm
 	at          time.Duration
-	early       sequencer.ReorderBuffer // of that serving term only
+	early       sequencer.ReorderBuffer
 }
 
 // admits keeps an earlier serving term's calls from landing behind a later one's,
@@ -24,22 +24,28 @@ func (r *lastRequest) admits(servingTerm ServingTerm, now time.Duration) bool {
 	if servingTerm.Before(r.servingTerm) && now-r.at < call.Timeout {
 		return false
 	}
-	if servingTerm != r.servingTerm {
-		*r = lastRequest{servingTerm: servingTerm}
-	}
-	r.at = now
+	r.servingTerm, r.at = servingTerm, now
 	return true
 }
 
-// onRequest takes a letter's forwarded call, and then those that have overtaken it.
-func (l *leader) onRequest(letter *relay.Envelope, m *call.ForwardRequest) {
+// onRequest takes a letter's forwarded call, and then those that have overtaken it. If the letter is not to be
+// heeded, or a later serving term has sent one, it declines them. A former leader would wait for their receipts in vain.
+func (l *leader) onRequest(letter *relay.Envelope, m *call.ForwardRequest, heeded bool) {
 	for last, now := &l.requests[letter.From], l.Now(); m != nil; m = last.early.After(m) {
 		s := l.sequencer(m.Lane)
-		if s == nil || s.Tenure != m.Tenure && m.Logged() || l.dispute.Silenced() || !last.admits(ServingTerm{letter.Term, m.ServingTermCount}, now) {
+		if s == nil || s.Tenure != m.Tenure && m.Logged() || l.dispute.Silenced() {
 			return
 		}
-		if early := s.Receive(letter.From, m); early {
+		var early bool
+		if heeded && last.admits(ServingTerm{letter.Term, m.ServingTermCount}, now) {
+			early = s.Receive(letter.From, m)
+		} else if m.Logged() {
+			early = s.Decline(letter.From, m)
+		}
+		if early {
 			last.early.Hold(m, now)
+		}
+		if early || !m.Logged() {
 			return
 		}
 	}

@@ -67,7 +67,9 @@ func (ch *channel) enter(r *Request, moves uint32, logged, paced bool, now time.
 		ch.carriedAt = now + largeTrip
 	}
 	r.patientUntil = ch.carriedAt
-	r.queued = r.prev != nil && (r.prev.queued || !r.prev.AnyCopy())
+	if r.prev != nil {
+		r.queued, r.prev.followed = r.prev.queued || !r.prev.AnyCopy(), true
+	}
 	if logged {
 		ch.sequence++
 		r.sequence = ch.sequence
@@ -129,8 +131,8 @@ func (f *Forwarder) send(r *Request, owner topology.Region, now time.Duration) {
 		} else {
 			f.counters.Reads++
 		}
-		f.leader.Send(owner, f.messageFor(r, ch.oldest().sequence))
-	} else if ran := f.leader.Run(f.messageFor(r, 0), r.Hash, now); ran {
+		f.leader.Send(owner, f.messageFor(r, ch.oldest().sequence, true))
+	} else if ran := f.leader.Run(f.messageFor(r, 0, false), r.Hash, now); ran {
 		return // and it may have ended
 	}
 	r.counted = true
@@ -138,11 +140,12 @@ func (f *Forwarder) send(r *Request, owner topology.Region, now time.Duration) {
 }
 
 // messageFor returns a request as it is sent, with word that none below floor is still wanted.
-func (f *Forwarder) messageFor(r *Request, floor uint64) *call.ForwardRequest {
+func (f *Forwarder) messageFor(r *Request, floor uint64, abroad bool) *call.ForwardRequest {
 	ch := r.channel
 	f.message = call.ForwardRequest{
 		Lane: ch.lane, Tenure: ch.tenure, Moves: r.moves, ID: call.ID{Channel: ch.id, Number: r.number},
 		Sequence: r.sequence, Floor: floor, Expiry: lane.Stamp{Time: r.Deadline}, Incidental: r.Incidental, Queued: r.queued, Request: &r.Request,
+		ReplyApart: abroad && !r.Kind.Changes(),
 	}
 	return &f.message
 }
@@ -193,7 +196,7 @@ func (f *Forwarder) resend(ch *channel, home topology.Region, now time.Duration)
 	f.logger.Debug("repeating forwarded calls that seem lost")
 	var floor uint64
 	for _, r := range ch.sent.All() {
-		if r == nil || r.known || r.term != f.term {
+		if r == nil || r.known || r.ran || r.term != f.term {
 			continue
 		}
 		if floor == 0 {
@@ -202,6 +205,6 @@ func (f *Forwarder) resend(ch *channel, home topology.Region, now time.Duration)
 		if r.large() {
 			ch.resendAt = now + largeTrip
 		}
-		f.leader.Send(home, f.messageFor(r, floor))
+		f.leader.Send(home, f.messageFor(r, floor, true))
 	}
 }

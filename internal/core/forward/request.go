@@ -105,6 +105,8 @@ type passage struct {
 	inWindow  bool
 	counted   bool // in channel.unsettled
 	queued    bool // see call.ForwardRequest
+	followed  bool // by a later request of its stream
+	ran       bool // as the lane says, which has left out the reply
 	enteredAt time.Duration
 	sentAt    time.Duration // or zero, to have it sent again
 	// patientUntil allows for the large requests that were sent up to this one. Later ones do not delay it.

@@ -35,13 +35,21 @@ func (s *Sequencer) weigh(t *task) (verdict flow.Verdict, cause string) {
 	t.cargo = Cargo{EntryBytes: s.tx.WrittenBytes() + len(s.eventsOf(t))}
 	if !s.isLocal(t) {
 		if t.cargo.ReplyBytes = len(s.result.Reply); t.Logged() {
-			t.cargo.EntryBytes += len(s.result.Reply)
+			t.cargo.EntryBytes += len(t.loggedPart(s.result.Reply))
 		}
 	}
 	if !t.cargo.large() || s.tx.Err() != nil {
 		return flow.InTime, ""
 	}
 	return s.Regions.Clear(t.from, t.cargo, t.deadline, true)
+}
+
+// loggedPart returns what the lane is to have of a logged task's reply.
+func (t *task) loggedPart(reply []byte) []byte {
+	if t.ReplyApart && len(reply) >= lane.LargeBytes {
+		return nil
+	}
+	return reply
 }
 
 // A shipment is a read's large reply that may still be on its way. Its reader cannot know

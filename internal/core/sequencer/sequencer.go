@@ -163,6 +163,15 @@ func (s *Sequencer) Run(m *call.ForwardRequest, hash uint64, now time.Duration) 
 
 // Receive takes a call from another region, unless it is early: one before it in its channel has yet to come.
 func (s *Sequencer) Receive(from topology.Region, m *call.ForwardRequest) (early bool) {
+	return s.inSequence(from, m, func(t *task, now time.Duration) { s.take(t, now) })
+}
+
+// Decline is Receive for a call that must not run, as later ones of its connection may have. Its sender learns that it never will.
+func (s *Sequencer) Decline(from topology.Region, m *call.ForwardRequest) (early bool) {
+	return s.inSequence(from, m, func(t *task, now time.Duration) { s.reject(t, call.Superseded, now) })
+}
+
+func (s *Sequencer) inSequence(from topology.Region, m *call.ForwardRequest, act func(*task, time.Duration)) (early bool) {
 	if m.Logged() {
 		if !s.Regions.Stamped(m.Expiry) {
 			return false // it will be sent again, once the sender has heard from this leader
@@ -178,7 +187,7 @@ func (s *Sequencer) Receive(from topology.Region, m *call.ForwardRequest) (early
 		deadline = min(deadline, m.Expiry.Time)
 	}
 	if s.Cluster.ShardOf(m.Request.Slot) == s.Shard {
-		s.take(&task{ForwardRequest: *m, from: from, hash: partition.Hash(m.Request.Partition), deadline: deadline}, now)
+		act(&task{ForwardRequest: *m, from: from, hash: partition.Hash(m.Request.Partition), deadline: deadline}, now)
 	}
 	return false
 }
