@@ -223,7 +223,8 @@ func (g *Group) leaver(now time.Duration) topology.NodeID {
 // wouldResign reports whether a member is about to be removed, and would hand the lead straight back. No leader
 // would then last for partingTime. One that has entries which the others lack keeps it: see indispensable.
 func (g *Group) wouldResign(p *peer, now time.Duration) bool {
-	leaving := g.leader.moving && len(g.members.Voters) > topology.CellSize && p.id == g.leaver(now)
+	due := g.leader.moving || now-g.leader.since < partingTime // as a new leader has yet to hear enough to tell
+	leaving := due && len(g.wanted()) > 0 && len(g.members.Voters) > topology.CellSize && p.id == g.leaver(now)
 	return leaving && (!p.complete || !g.machine.FallsShort())
 }
 
