@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"os"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/core/stream"
+	"github.com/homestead-db/homestead/internal/lab/knownbug"
 	"github.com/homestead-db/homestead/internal/storage/bucket"
 )
 
@@ -39,6 +41,18 @@ func TestASegmentThatAnEarlierReleaseReplacedIsAHole(t *testing.T) {
 		t.Errorf("a writer's check gives %v", err)
 	}
 	s.expect(before.Date, want)
+}
+
+func TestTheLossOfAnEarlierReleasesLastSegmentIsFound(t *testing.T) {
+	dir := t.TempDir()
+	must(0, os.CopyFS(dir, os.DirFS("testdata/format6")))
+	must(0, os.Remove(must(filepath.Glob(filepath.Join(dir, "shards/*/*/log/*")))[0]))
+	catalog := must(must(Open(t.Context(), bucket.Folder(dir), bytes.Repeat([]byte{7}, KeyBytes))).Catalog(t.Context()))
+	knownbug.Expect(t, "lost-object-passes-verify", func(t testing.TB) {
+		if catalog.Damage() == nil {
+			t.Error("nothing names it")
+		}
+	})
 }
 
 func TestAReceiptOutlastsASlowWriterAndTheWholeGeneration(t *testing.T) {

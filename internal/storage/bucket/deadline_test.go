@@ -4,7 +4,10 @@ import (
 	"context"
 	"errors"
 	"io"
+	"net/http"
+	"net/http/httptest"
 	"path/filepath"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -29,6 +32,25 @@ func (s stuck) PutFrom(_ context.Context, _ string, content *io.SectionReader) e
 		}
 	}
 	return nil
+}
+
+func TestAReplyThatBreaksOffIsNoShortObject(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Content-Length", "100")
+		w.Header().Set("Last-Modified", time.Unix(1e9, 0).UTC().Format(http.TimeFormat))
+		_, _ = w.Write([]byte("half"))
+	}))
+	defer server.Close()
+	t.Setenv("AWS_ACCESS_KEY_ID", "test")
+	t.Setenv("AWS_SECRET_ACCESS_KEY", "test")
+	t.Setenv("AWS_SESSION_TOKEN", "")
+	b, err := Open("s3://backups/p?region=r&endpoint=" + server.URL)
+	if err == nil {
+		_, err = b.Get(t.Context(), "k")
+	}
+	if err == nil || errors.Is(err, io.ErrUnexpectedEOF) || !strings.Contains(err.Error(), "connection broke") {
+		t.Errorf("it gives %v", err)
+	}
 }
 
 func TestACallFailsOnceItStallsButNotForBeingSlow(t *testing.T) {
