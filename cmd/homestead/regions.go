@@ -194,14 +194,26 @@ func (c *regionChange) order(ctx context.Context, verb string, goal membership.S
 }
 
 func (c *regionChange) reached(ctx context.Context, goal membership.Stage) (err error) {
-	if err = c.askRegion(ctx); err != nil || c.at(goal) {
+	if err = c.askRegion(ctx); err != nil || goal == membership.Removed && c.at(goal) {
 		return err
 	} else if goal == membership.Member && c.at(membership.Draining, membership.Barred, membership.Removed) {
 		return directory.Refuse("%s is being removed again", c.name)
 	} else if c.cluster, err = askCluster(ctx, c.options); err != nil {
 		return err
 	}
+	return c.remaining(goal)
+}
+
+// remaining says what a change still waits for. A new member can be a home only once it owns its lanes.
+func (c *regionChange) remaining(goal membership.Stage) error {
 	line := c.name + ": " + describeStages(c.region)
+	if c.at(goal) {
+		if slices.ContainsFunc(c.cluster.Lanes, func(l status.Lane) bool { return l.Name == c.name && l.Owners[c.name] == c.cluster.Shards }) ||
+			slices.ContainsFunc(c.cluster.Regions, func(r status.Region) bool { return r.Name == c.name && r.DrainedCells > 0 }) {
+			return nil
+		}
+		line += "; waiting for it to take its lanes"
+	}
 	for _, r := range c.cluster.Regions {
 		if r.Name == c.name && r.Copying != nil {
 			line += "; " + r.Copying.String()

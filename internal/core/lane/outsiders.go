@@ -69,7 +69,7 @@ func (e *Replicator) noteOutsider(p *peer, m *Report) {
 func (e *Replicator) meetOutsider(p *peer, message wire.Value) {
 	switch m := message.(type) {
 	case *Beacon:
-		if e.present(e.self) && e.env.Leads() {
+		if e.env.Leads() {
 			e.env.Send(p.region, &Ack{}) // whose envelope tells it
 		}
 	case *RecoveryRequest:

@@ -123,3 +123,16 @@ func TestABarredRegionIsNoWitnessToAVouch(t *testing.T) {
 		t.Fatal("a voter's record was not enough")
 	}
 }
+
+// The other two still count it, and would lack a quorum.
+func TestARemovedRegionSaysSoIfItAloneKnows(t *testing.T) {
+	s := newShard(t)
+	s.cells[0].hear(membership.Draining)
+	s.runTo(membership.Barred)
+	s.run(500 * time.Millisecond)
+	s.lose = func(m letter) bool { return m.involves(0) }
+	s.cells[3].hear(membership.Removed)
+	if s.run(5 * time.Second); s.cells[1].replicator.Tenure(0) == 0 {
+		t.Fatal("the region that took the last step, and died, has not been taken over")
+	}
+}
