@@ -10,6 +10,6 @@ A model found it, testing sends and feeds, with `test/faults/events/slow_link_st
 
 **Cost.** A reader may meet `omitted` for any change of over 96 KiB. A shard's relay may hold five times the memory for changes.
 
-**What is left.** If the relay changes hands during such an outage, the next reads again from where the stuck stream stopped. If no log goes back that far, the healthy streams get `GAP` too. After an order that gives up data, a shard's feeds wait until every stream has been told of the gap.
+**The same mistake elsewhere.** At first, a new relay read again from where the stuck stream had stopped, and the healthy ones waited for that or shared its gap. From format 7, the stored progress also says how far those have got. And after an order that gives up data, all of a shard's feeds waited until the last stream had been told of the gap. Each stream now waits only for its own. The list of feeds must be back first, so a shard waits for the one that has that, which in turn waits for all.
 
-**Tests.** `TestAChangeThatIsTooLargeForItsLinkIsOmitted` and `TestADeadStreamHoldsUpNoOther` in the simulation.
+**Tests.** `TestAChangeThatIsTooLargeForItsLinkIsOmitted`, `TestADeadStreamHoldsUpNoOther` and `TestAStreamThatCannotBeToldOfAGapHoldsUpNoOther` in the simulation.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/homestead-db/homestead/internal/base/partition"
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/core/stream"
 	"github.com/homestead-db/homestead/internal/redis/command"
@@ -17,11 +18,6 @@ const (
 	// A batch that has yet to leave takes later changes too, up to batchBytes. So no link is too slow for one, unless it has a single change.
 	batchBytes = 96 << 10
 )
-
-type outletKey struct {
-	feed   event.FeedID
-	number int
-}
 
 // An outlet is a pump's way to one stream.
 type outlet struct {
@@ -60,16 +56,18 @@ type batch struct {
 
 // outletFor returns nil for a stream that the follower does not read for.
 func (p *pump) outletFor(f *follower, feed *event.Feed, number int) *outlet {
-	o := p.byKey[outletKey{feed.ID, number}]
+	o := p.byKey[event.Stream{Feed: feed.ID, Number: number}]
 	if o == nil && f == p.front {
 		o = &outlet{pump: p, feed: *feed, number: number, stream: call.Stream(p.env.Random()), follower: f, movedAt: p.env.Now()}
-		p.byKey[outletKey{feed.ID, number}], p.outlets = o, append(p.outlets, o)
+		p.byKey[o.id()], p.outlets = o, append(p.outlets, o)
 	}
 	if o == nil || o.follower != f {
 		return nil
 	}
 	return o
 }
+
+func (o *outlet) id() event.Stream { return event.Stream{Feed: o.feed.ID, Number: o.number} }
 
 func (o *outlet) straggles() bool { return o.follower != o.pump.front }
 
@@ -122,8 +120,11 @@ func (o *outlet) tick(now time.Duration) bool {
 	p := o.pump
 	if p.feeds().Find(o.feed.ID) == nil || o.calls == 0 && len(o.batches) == 0 && !o.straggles() && p.front.cursor.Covers((*stream.Cursor)(&o.resume).Positions()) {
 		o.drop(len(o.batches))
-		delete(p.byKey, outletKey{o.feed.ID, o.number})
+		delete(p.byKey, o.id())
 		return false
+	} else if p.repair != nil && p.repair.untold[string(partition.Of(o.feed.Key(o.number)))] {
+		o.trouble = errUntold
+		return true
 	} else if o.failed && o.calls == 0 && now >= o.retryAt {
 		if o.failed, o.sent = false, 0; len(o.batches) > 0 {
 			o.batches[0].lead()
@@ -144,7 +145,7 @@ func (b *batch) lead() {
 }
 
 func (b *batch) encode() {
-	b.encoded = b.Encode()
+	b.encoded = event.Encode(&b.Batch)
 	b.Entries = nil
 }
 
@@ -157,7 +158,7 @@ func (b *batch) abridged() []byte {
 	for i := range lesser.Entries {
 		lesser.Entries[i].Events = command.OmitValues(lesser.Entries[i].Events)
 	}
-	return lesser.Encode()
+	return event.Encode(&lesser)
 }
 
 func (o *outlet) send(b *batch, began time.Duration) {

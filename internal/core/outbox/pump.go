@@ -29,13 +29,14 @@ const (
 // A pump reads changes from the replica's log, appends them to their streams, and stores how far it has got.
 type pump struct {
 	*Relay
+	onDuty bool
 	// front reads for every stream but the stragglers.
 	front  *follower
 	rear   []*follower
 	rearAt time.Duration
 
 	outlets []*outlet
-	byKey   map[outletKey]*outlet
+	byKey   map[event.Stream]*outlet
 
 	// saved is what has been stored, and urgent says that some change has been read since.
 	saved           stream.Cursor
@@ -57,9 +58,13 @@ type follower struct {
 	trouble error
 }
 
-func newPump(r *Relay, now time.Duration) *pump {
+func newPump(r *Relay, now time.Duration, onDuty bool) *pump {
 	start := r.Start()
-	return &pump{Relay: r, front: newFollower(start, now), saved: start, byKey: map[outletKey]*outlet{}}
+	p := &pump{Relay: r, front: newFollower(start, now), saved: start, byKey: map[event.Stream]*outlet{}}
+	if onDuty {
+		p.recallStragglers()
+	}
+	return p
 }
 
 func newFollower(start stream.Cursor, now time.Duration) *follower {
@@ -79,12 +84,10 @@ func (p *pump) tick(now time.Duration, onDuty bool) {
 	p.outlets = slices.DeleteFunc(p.outlets, func(o *outlet) bool { return !o.tick(now) })
 	p.offerLog(now)
 	p.save(now)
-	if onDuty {
+	if p.onDuty = onDuty; onDuty {
 		p.tickStragglers(now)
 		p.tickSnapshots(now)
 		p.tickTending(now)
-	} else if slices.ContainsFunc(p.outlets, (*outlet).straggles) || len(p.snapshots)+len(p.tending.streams) > 0 {
-		p.pump = nil // it starts again as any other replica's does
 	}
 }
 
@@ -140,11 +143,12 @@ func (p *pump) save(now time.Duration) {
 		return
 	}
 	safe, stored := p.confirmed(), p.progress.Cursor
-	if safe == p.saved || !stored.Raise((*event.Cursor)(&safe)) {
+	news := &event.Progress{Cursor: event.Cursor(safe)}
+	if p.noteStragglers(news); len(news.Stragglers) == 0 && (safe == p.saved || !stored.Raise(&news.Cursor)) {
 		return
 	}
 	p.saving, p.savedAt, p.urgent = true, now, safe != p.front.cursor
-	p.advance(&event.Progress{Cursor: event.Cursor(safe)}, func(err error) {
+	p.advance(news, func(err error) {
 		if p.saving = false; err == nil {
 			p.saved = safe
 		} else {

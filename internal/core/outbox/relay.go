@@ -141,8 +141,10 @@ func (r *Relay) take(id lane.ID, position lane.Position, events []byte) {
 			}
 		case event.Progressed:
 			if p := new(event.Progress); event.Decode(e.Body, p) == nil {
+				if r.progress.Cursor.Raise(&p.Cursor) {
+					r.behindSince = r.env.Now()
+				}
 				r.progress.Raise(p)
-				r.behindSince = r.env.Now()
 			}
 		}
 	}
@@ -272,14 +274,14 @@ func (r *Relay) Tick(now time.Duration) {
 		return
 	}
 	if !onDuty {
-		r.courier = nil
+		r.courier, r.repair = nil, nil
 	} else if r.courier == nil {
 		r.courier = newCourier(r)
 	}
 	if !r.mustPump(onDuty, now) {
 		r.pump = nil
-	} else if r.pump == nil {
-		r.pump = newPump(r, now)
+	} else if r.pump == nil || r.pump.onDuty && !onDuty || !r.pump.onDuty && onDuty && len(r.progress.Stragglers) > 0 {
+		r.pump = newPump(r, now, onDuty)
 	}
 	r.tickRepair(onDuty, now)
 	r.tickLanes(now)
@@ -303,7 +305,7 @@ func (r *Relay) tickRepair(onDuty bool, now time.Duration) {
 
 // mustPump has any replica step in while progress stands still, as the log of the one on duty may not go back far enough.
 func (r *Relay) mustPump(onDuty bool, now time.Duration) bool {
-	if !r.hasFeeds() || r.needsRepair() {
+	if !r.hasFeeds() || r.awaitsCatalogs() {
 		r.behindSince = now
 		return false
 	} else if r.patience == 0 {

@@ -1,6 +1,7 @@
 package outbox
 
 import (
+	"errors"
 	"time"
 
 	"github.com/homestead-db/homestead/internal/base/partition"
@@ -14,11 +15,13 @@ import (
 
 // A repair follows an order that may have given up some of the shard's data. Readers may have had changes that
 // are now undone, and the shard may have lost entries of streams, whole streams, or its catalogs. So the relay
-// on duty puts the catalogs back, and then has every stream give its readers an error. No pump runs meanwhile.
+// on duty puts the catalogs back, and then has every stream give its readers an error. No stream gets a change before that.
 type repair struct {
 	*Relay
 	rollback lane.Date
 	catalog  event.Catalog
+	// untold has the partitions of the streams that have yet to get their gap. It is nil until the catalogs are back.
+	untold map[string]bool
 
 	// Each step makes its calls once all of the last one's have succeeded.
 	steps   []func() []*call.Call
@@ -32,6 +35,13 @@ type repair struct {
 }
 
 func (r *Relay) needsRepair() bool { return r.replica.Lanes().RolledBack() > r.progress.Rollback }
+
+var errUntold = errors.New("it has yet to be told that data was given up")
+
+// awaitsCatalogs reports whether a repair keeps the pump from running.
+func (r *Relay) awaitsCatalogs() bool {
+	return r.needsRepair() && (r.repair == nil || r.repair.untold == nil || r.repair.rollback != r.replica.Lanes().RolledBack())
+}
 
 func newRepair(r *Relay, now time.Duration) *repair {
 	p := &repair{Relay: r, rollback: r.replica.Lanes().RolledBack(), beganAt: now}
@@ -70,6 +80,10 @@ func (p *repair) interruptStreams() (calls []*call.Call) {
 			calls = append(calls, streamCall(call.Write, event.Interrupt, &f, number, batch))
 		}
 	}
+	p.untold = map[string]bool{}
+	for _, c := range calls {
+		p.untold[string(c.Partition)] = true
+	}
 	if len(calls) > 0 {
 		p.logger.Error("the feeds have a gap, as an order may have given up data")
 		p.counts.Gaps++
@@ -95,7 +109,7 @@ func (p *repair) tick(now time.Duration) {
 			}
 			if err != nil {
 				p.todo, p.trouble, p.troubled, p.retryAt = append(p.todo, again), err, again.Partition, p.env.Now()+retryPause
-			} else if g.Version > p.catalog.Version {
+			} else if delete(p.untold, string(again.Partition)); g.Version > p.catalog.Version {
 				p.catalog = g
 			}
 		})

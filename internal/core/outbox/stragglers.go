@@ -79,6 +79,35 @@ func (p *pump) tickStragglers(now time.Duration) {
 	})
 }
 
+// noteStragglers adds how far the other streams have got. The next pump on duty then need not go back for those,
+// through a log that may be long, or gone.
+func (p *pump) noteStragglers(news *event.Progress) {
+	if p.replica.FormatVersion() < event.PartsSince {
+		return
+	}
+	front := p.front.cursor
+	for _, o := range p.outlets {
+		if o.straggles() {
+			news.Stragglers = append(news.Stragglers, o.id())
+		} else if len(o.batches) > 0 {
+			lower(&front, o.batches[0].from)
+		}
+	}
+	news.Front = event.Cursor(front)
+}
+
+func (p *pump) recallStragglers() {
+	date, _ := p.replica.Date()
+	for _, s := range p.progress.Stragglers {
+		if feed := p.feeds().Find(s.Feed); feed != nil {
+			o := p.outletFor(p.front, feed, s.Number)
+			o.begin(p.front.cursor, stream.Date(date.Latest-(p.env.Now()-p.behindSince)))
+			o.setAside()
+		}
+	}
+	(*event.Cursor)(&p.front.cursor).Raise(&p.progress.Front)
+}
+
 func lower(c *stream.Cursor, other stream.Cursor) {
 	for id := range c {
 		if other[id].Position < c[id].Position {

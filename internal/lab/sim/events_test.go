@@ -39,6 +39,8 @@ type bazaar struct {
 	gaps int
 	// repairs counts the gaps that followed orders.
 	repairs int
+	// scripted has scripts make the transfers.
+	scripted bool
 }
 
 func wordsOf(words []string) (args [][]byte) {
@@ -123,6 +125,9 @@ func (w *world) openBazaar(think time.Duration) *bazaar {
 func (b *bazaar) trade(think time.Duration) {
 	t := b.Transfer(b.random, b.nextStream())
 	c := callOf(call.Write, t.From, t.Commands...)
+	if b.scripted {
+		c = b.scriptFor(t)
+	}
 	if b.chance(0.1) {
 		c = callOf(call.Move, t.From)
 		c.Region = b.anyRegion()
@@ -191,7 +196,7 @@ func (b *bazaar) consume(consumer *market.Consumer, via *process) {
 		failed := c.Outcome != call.Answered || strings.HasPrefix(string(c.Reply), "-"+command.FullCode)
 		if failed {
 			consumer.Fail()
-		} else if err := consumer.Take(reply); b.broken == nil {
+		} else if err := consumer.Take(reply); b.broken == nil || err != nil && strings.Contains(b.broken.Error(), "GAP") {
 			b.broken = err
 		}
 		if failed || b.chance(0.1) {

@@ -14,6 +14,15 @@ import (
 	events "github.com/homestead-db/homestead/internal/redis/event"
 )
 
+// nameIn returns a name that, with a suffix, is that of one of a shard's partitions.
+func (w *world) nameIn(shard topology.Shard, suffix string) string {
+	for name := "a"; ; name += "a" {
+		if w.cluster.ShardOf(partition.Slot([]byte(name+suffix))) == shard {
+			return name
+		}
+	}
+}
+
 // Two feeds have one key's changes, and the shard that stores one of them is down in every region.
 func TestADeadStreamHoldsUpNoOther(t *testing.T) {
 	t.Parallel()
@@ -25,14 +34,7 @@ func TestADeadStreamHoldsUpNoOther(t *testing.T) {
 		}
 		l.nodesPerRegion, l.shards, l.limits.RelayBytes = 6, 6, 8<<10
 		playOn(t, l, 1, func(w *world) {
-			nameIn := func(shard topology.Shard, suffix string) string {
-				for name := "a"; ; name += "a" {
-					if slot, slots := partition.Slot([]byte(name+suffix)), w.cluster.SlotsOf(shard); slots.First <= slot && slot < slots.End {
-						return name
-					}
-				}
-			}
-			ask := w.answerTo
+			nameIn, ask := w.nameIn, w.answerTo
 			key, written := "count:{"+nameIn(0, "")+"}", 0
 			write := func(times int) {
 				for range times {
@@ -64,6 +66,9 @@ func TestADeadStreamHoldsUpNoOther(t *testing.T) {
 			w.expect(slices.ContainsFunc(w.nodes(), func(p *process) bool {
 				return !p.silent() && p.cells()[0].Relay().Status().FeedTrouble != ""
 			}), "no relay says that a feed is late")
+			w.kill(w.leader(usEast), w.leader(euWest))() // so another relay takes over
+			write(5)
+			catchUp(consumers[0], false)
 			restart()
 			write(50)
 			catchUp(consumers[1], overrun)

@@ -99,9 +99,7 @@ func (s *scribe) work() {
 	case len(s.keys) == 0 || s.chance(0.2):
 		s.keys = append(s.keys, key)
 	case s.chance(0.7):
-		// The reads use up a brief run, so the real clock has no say in where the script runs.
-		c = callOf(call.Write, key, append([]string{"EXISTS"}, slices.Repeat([]string{key}, 130)...),
-			[]string{"EVAL", "return redis.call('set', KEYS[1], 'scripted')", "1", key})
+		c = scriptCall(key, "return redis.call('set', KEYS[1], 'scripted')")
 		s.keys = append(s.keys, key)
 	default:
 		key = pick(s.random, s.keys[max(0, len(s.keys)-20):]...)

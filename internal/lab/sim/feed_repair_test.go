@@ -53,3 +53,31 @@ func TestAnOrderThatGivesUpDataGivesFeedsAGap(t *testing.T) {
 		flows("with no second gap")
 	})
 }
+
+func TestAStreamThatCannotBeToldOfAGapHoldsUpNoOther(t *testing.T) {
+	t.Parallel()
+	l := referenceLayout()
+	l.nodesPerRegion, l.shards = 6, 6
+	playUnwatched(t, l, func(w *world) {
+		const shard = 1 // as the first has the master catalog, and must hear from all others
+		healthy, user := w.nameIn(shard, ":0"), w.userIn(euWest, shard)
+		w.feedOrder("CREATE", healthy, "MATCH", "*", "STREAMS", "1")
+		w.feedOrder("CREATE", w.nameIn(3, ":0"), "MATCH", "*", "STREAMS", "1")
+		others := func(p *process) bool { return p.cells()[0].Shard() > shard }
+		lost := slices.DeleteFunc(slices.Concat(w.nodesIn(usWest), w.nodesIn(usEast)), others)
+		w.unattended = true
+		restart := w.kill(slices.DeleteFunc(slices.Clone(w.nodes()), func(p *process) bool { return !others(p) })...)
+		w.wipe(lost...)()
+		w.run(8 * second)
+		for range 3 { // the shards that are down take no order
+			w.order(usWest, call.DeclareLost, usWest)
+			w.order(usEast, call.DeclareLost, usEast)
+			w.run(call.Timeout)
+		}
+		w.answerTo(call.Write, user, "SET", user, "after")
+		w.awaitCopy([]string{user}, "feed:{"+healthy+":0}")
+		w.expectSeen("the feeds have a gap, as an order may have given up data")
+		restart()
+		w.awaitCopy([]string{user}, "feed:{"+w.nameIn(3, ":0")+":0}")
+	})
+}

@@ -550,3 +550,21 @@ func TestAGroupAtTheOldestEntryHasTimeForItsFirstRead(t *testing.T) {
 	}
 	s.check("xreadgroup group idle c streams feed:{f:0} >", "-GAP …")
 }
+
+func TestAScrubCanGoInStepsThatAnyLinkCarries(t *testing.T) {
+	h, random := newFedHome(t), rand.NewChaCha8([32]byte{})
+	for range maxRedactions {
+		value := make([]byte, 2000)
+		_, _ = random.Read(value)
+		h.relay(program(Single, fmt.Sprintf("mset {p}a secret {q}a %x", value)))
+	}
+	h.relay(program(Single, "hs.erase {p}"))
+	for len(h.onStream(event.Untended, nil).Bytes) > 0 {
+		if h.onStream(event.Tend, []byte("little")); len(h.stream.effects) > pieceBytes {
+			t.Fatalf("a step has written %d bytes", len(h.stream.effects))
+		}
+	}
+	if strings.Contains(fmt.Sprint(h.news()), "secret") {
+		t.Error("the scrub has left a value")
+	}
+}

@@ -226,7 +226,7 @@ func (s *stream) interrupt(encoded []byte) error {
 			clear(source.Cursor[id : id+1])
 		}
 	}
-	s.setRow(name, source.Encode())
+	s.setRow(name, event.Encode(&source))
 	s.lost = s.takeID()
 	s.saveSummary()
 	return nil
@@ -266,7 +266,7 @@ func (s *stream) appendBatch(encoded []byte) error {
 		s.setRow(erasureRows.named(e.Name), numbers{}.addID(s.erased).add(e.AtMillis))
 	}
 	if source != had || len(b.Erasures) > 0 {
-		s.setRow(row, source.Encode())
+		s.setRow(row, event.Encode(&source))
 		s.edit(rows{s.count, s.count}, add)
 		s.length += int(s.added - added)
 		s.saveSummary()

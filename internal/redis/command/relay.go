@@ -31,7 +31,9 @@ func (r *Runner) runRelay(words [][]byte) (err error) {
 	case op == event.ReadCatalog:
 		result = event.Encode(r.catalog())
 	case op == event.ReadProgress:
-		result = event.Encode(r.progress())
+		p := r.progress()
+		p.Stragglers = nil // which a gateway of format 6 could not read
+		result = event.Encode(p)
 	case op != event.Untended && !r.writable:
 		err = errNotAtHome
 	case op == event.Deliver || op == event.Abandon || op == event.Settle:

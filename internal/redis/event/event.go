@@ -11,7 +11,7 @@ import (
 // Since is the format that brought feeds and sends.
 const Since wire.Version = 6
 
-// PartsSince is the format from which a batch may have part of an entry.
+// PartsSince is the format from which a batch may have part of an entry, and a shard's progress be for part of the streams.
 const PartsSince wire.Version = 7
 
 // A Kind says what an event's Body is. The numbers are stored.
@@ -60,10 +60,12 @@ func (e *Event) Code(c *wire.Codec) {
 // ForFeeds reports whether the event is to be appended to streams.
 func (e *Event) ForFeeds() bool { return e.Kind <= Erased }
 
-// Encode returns any of this package's values as it is stored and sent.
-func Encode(v wire.Value) []byte { return encodeIn(Since, v) }
-
-func encodeIn(format wire.Version, v wire.Value) []byte {
+// Encode returns any of this package's values as it is stored and sent, in the earliest format that can hold it.
+func Encode(v wire.Value) []byte {
+	format := Since
+	if later, ok := v.(interface{ needsFormat7() bool }); ok && later.needsFormat7() {
+		format = 7
+	}
 	return format.Append(make([]byte, 0, 128), stamped{v})
 }
 

@@ -124,7 +124,18 @@ type Progress struct {
 	Sends bool
 	// Rollback is the date of the last order to give up data that the streams know of.
 	Rollback lane.Date
+	// While there are Stragglers, every other stream has got to Front.
+	Front      Cursor
+	Stragglers []Stream
 }
+
+// A Stream is one of a feed's.
+type Stream struct {
+	Feed   FeedID
+	Number int
+}
+
+func (p *Progress) needsFormat7() bool { return len(p.Stragglers) > 0 }
 
 // A Scan is how far a feed's snapshot has come.
 type Scan struct {
@@ -145,6 +156,13 @@ func (p *Progress) Code(c *wire.Codec) {
 		wire.Int(c, &s.Feed)
 		wire.Int(c, &s.Cursor)
 	})
+	if c.Since(PartsSince) {
+		p.Front.Code(c)
+		wire.Slice(c, &p.Stragglers, MaxFeeds*MaxStreams, func(s *Stream, c *wire.Codec) {
+			wire.Int(c, &s.Feed)
+			wire.Int(c, &s.Number)
+		})
+	}
 }
 
 // Scanned returns a feed's Scan.Cursor.
@@ -158,6 +176,12 @@ func (p *Progress) Scanned(id FeedID) uint64 {
 // Raise merges another progress into this one.
 func (p *Progress) Raise(other *Progress) {
 	p.Cursor.Raise(&other.Cursor)
+	if front := p.Front; front.Raise(&other.Front) {
+		p.Front, p.Stragglers = other.Front, other.Stragglers
+	}
+	if all := p.Cursor; !all.Raise(&p.Front) {
+		p.Front, p.Stragglers = Cursor{}, nil
+	}
 	p.Sends, p.Rollback = p.Sends || other.Sends, max(p.Rollback, other.Rollback)
 	for _, scan := range other.Scans {
 		if scan.Cursor > p.Scanned(scan.Feed) {
@@ -197,14 +221,8 @@ type Entry struct {
 	Skipped int
 }
 
-// Encode uses the earliest format that can hold the batch.
-func (b *Batch) Encode() []byte {
-	if len(b.Erasures) > 0 {
-		return encodeIn(ErasuresSince, b)
-	} else if slices.ContainsFunc(b.Entries, func(e Entry) bool { return e.Skipped > 0 || b.End[e.Lane].Before(e.Point) }) {
-		return encodeIn(PartsSince, b)
-	}
-	return Encode(b)
+func (b *Batch) needsFormat7() bool {
+	return len(b.Erasures) > 0 || slices.ContainsFunc(b.Entries, func(e Entry) bool { return e.Skipped > 0 || b.End[e.Lane].Before(e.Point) })
 }
 
 // Code implements wire.Value.
@@ -247,10 +265,4 @@ func (s *Source) Code(c *wire.Codec) {
 	}
 }
 
-// Encode uses the earliest format that can hold the source.
-func (s *Source) Encode() []byte {
-	if s.Partial != (Cursor{}) {
-		return encodeIn(PartsSince, s)
-	}
-	return Encode(s)
-}
+func (s *Source) needsFormat7() bool { return s.Partial != (Cursor{}) }

@@ -88,6 +88,12 @@ func TestALimitedUserLearnsNothingOfOtherKeys(t *testing.T) {
 		}
 		o.Users = usersOf(t, list...)
 	}).dial().play(`
+		AUTH root root-secret -> OK
+		MSET homestead:send-errors:{ann} 1 cart:{ann} 1 -> OK
+		AUTH default-secret -> OK
+		SCAN 0 MATCH homestead:send-errors:{ann}* -> ["0" []]
+		HS.SCAN {ann} 0 MATCH * -> ["0" ["cart:{ann}"]]
+		HS.DO {ann} RUN 5 HS.SCAN {ann} 0 MATCH * -> ["…" [["0" ["cart:{ann}"]]]]
 		AUTH reader reader-secret -> OK
 		DBSIZE -> -NOPERM…
 		INFO keyspace -> -NOPERM…

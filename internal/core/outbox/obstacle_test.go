@@ -1,0 +1,39 @@
+package outbox
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/homestead-db/homestead/internal/core/call"
+)
+
+func TestOnlyAStepThatIsToBlameGivesWay(t *testing.T) {
+	const never = time.Hour
+	for err, want := range map[error]time.Duration{
+		errors.New("the write is too large for the link to other regions"): tooLargeTime,
+		Refusal("ERR stored value is damaged"):                             tooLargeTime,
+		errors.New(call.TooExpensive):                                      tooSlowTime,
+		errors.New(call.LaneFull):                                          never,
+		Refusal("DISKFULL the disks of west are nearly full"):              never,
+		Refusal("EARLY an earlier batch has yet to arrive"):                never,
+	} {
+		var o obstacle
+		for range 2 { // the lesser step fails too, so it starts again
+			var spent time.Duration
+			for ; !o.givesWay && spent < never; spent += time.Second {
+				o.note(err, time.Second-retryPause)
+			}
+			if o.note(err, 0); spent < want || spent > want+time.Second {
+				t.Errorf("%v: it gave way after %v, not %v", err, spent, want)
+			}
+		}
+	}
+}
+
+func TestShardsThatAreDownLeaveRoomForOthersSends(t *testing.T) {
+	c := courier{Relay: &Relay{heldBytes: defaultHeldBytes}, routes: make([]route, 64)}
+	if !c.hasRoom(defaultHeldBytes, 0) || c.hasRoom(defaultHeldBytes, defaultHeldBytes/8) || c.hasRoom(2*defaultHeldBytes, 0) {
+		t.Error("a route has no share of its own, or an endless one")
+	}
+}
