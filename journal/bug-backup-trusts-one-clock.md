@@ -9,3 +9,7 @@
 **The fix.** It now says so. The command then asks other nodes, and fails if none can tell within 20 seconds. The machine's date stays in the reply, as v0.7.0's commands would take its absence for 1970.
 
 **Test.** `TestTheDateIsNeverThatOfOneMachinesClock`.
+
+## Pruning
+
+`backup prune --keep` counted back from its own machine's clock, so a fast one deleted all but the latest copy. It now counts from the backup's latest moment, if that is earlier. `TestPruningGoesByTheBackupsOwnDates` shows it.

@@ -8,8 +8,8 @@
 
 **The fix.** Such a write lies between its lane's dated entries, and within its segment's dates. Earlier moments leave it out. Those in between are not listed, and are refused, unless they are within the second that the manual allows. A segment's name says that it has such writes.
 
-Dating the entry from the last agreed date would narrow the gap. But a node that starts amid the doubt has none, and v0.7.0's backups need the reader's rule anyway.
+A step of 20 ms in a leader's clock was enough to open such a gap (`clock_step_backdates_a_write.py`). So after a small step, an entry gets the last agreed date, carried forward. That alone would not do, as a node that starts amid the doubt has none.
 
 **The cost.** In an idle lane that is backed up by command, the gap can reach from one run to the next. The bound after a write is its segment's date, which is too early if the segment was stored amid the doubt.
 
-**Test.** `TestAWriteWithoutADateIsInNoEarlierMoment`.
+**Tests.** `TestAWriteWithoutADateIsInNoEarlierMoment` and `TestAWriteIsDatedThroughASmallStepOnly`.

@@ -308,7 +308,8 @@ func newBackupPruneCommand() *cobra.Command {
 		Short: "Delete what only old moments need",
 		Long: `Delete what only old moments need.
 
-Every moment of the last AGE stays, and so does the latest, however old it is.`,
+The latest moment stays, however old it is, and so does every moment of the AGE
+before that. So a machine's wrong clock deletes nothing.`,
 		Args: cobra.NoArgs,
 	}
 	var place backupPlace
@@ -331,7 +332,7 @@ Every moment of the last AGE stays, and so does the latest, however old it is.`,
 		if latest == 0 {
 			return errors.Join(catalog.Damage(), errors.New("the backup is unfinished, so nothing was deleted"))
 		}
-		cutoff, count, verb := min(stream.DateOf(time.Now().Add(-age)), latest), 0, "Deleted"
+		cutoff, count, verb := max(min(stream.DateOf(time.Now()), latest)-stream.Date(age), 0), 0, "Deleted"
 		for _, shard := range a.AllShards() {
 			pruned, err := a.Prune(cmd.Context(), shard, cutoff, dry)
 			if count += len(pruned); err != nil {

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/homestead-db/homestead/internal/backup/archive"
+	"github.com/homestead-db/homestead/internal/base/progress"
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/stream"
 	"github.com/homestead-db/homestead/internal/storage/bucket"
@@ -206,6 +207,18 @@ func TestVerifyTellsPruningFromDamage(t *testing.T) {
 	must(0, bucket.DeleteAll(t.Context(), folder, ""))
 	if err := Verify(t.Context(), a, generations, 1, io.Discard); !errors.Is(err, archive.ErrDamaged) {
 		t.Errorf("a backup that is emptied meanwhile gives %v", err)
+	}
+}
+
+func TestARunWaitsForWritesThatAFastClockHasDated(t *testing.T) {
+	const began, skew = stream.Date(time.Hour), stream.Date(1900 * time.Millisecond)
+	c := &creation{Options: Options{Every: time.Hour}, began: began, stop: func() {}, meter: progress.New(io.Discard, "", progress.Bytes, 0)}
+	defer c.meter.Stop()
+	c.shards = []*shardCreation{{creation: c}}
+	for _, end := range []stream.Date{began + skew, began + 2*skew} {
+		if c.shards[0].stored(&archive.Generation{From: began, End: archive.End{Date: end}}); (c.reached != 0) != (end > began+skew) {
+			t.Errorf("%v after its start, the run has ended: %t", time.Duration(end-began), c.reached != 0)
+		}
 	}
 }
 

@@ -30,6 +30,8 @@ const (
 	// patience is how long a shard may fail before a single backup is given up.
 	patience   = time.Minute
 	retryDelay = 500 * time.Millisecond
+	// maxSkew is the most that two nodes' dates differ by. A write from before a run may be dated that much after its start.
+	maxSkew = stream.Date(2 * time.Second)
 )
 
 // Options describe a run of Create.
@@ -209,7 +211,7 @@ func (s *shardCreation) stored(g *archive.Generation) {
 		return
 	}
 	s.span, s.storedAt = span, time.Now()
-	common := archive.Span{From: s.began, To: span.To}
+	common := archive.Span{From: s.began + maxSkew, To: span.To}
 	for _, other := range s.shards {
 		if other.span.From == 0 {
 			return

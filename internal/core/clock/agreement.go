@@ -164,6 +164,19 @@ func (c *Clock) Date(now time.Duration) (date Date, known bool) {
 	return Date{now + e.least, now + e.most}, true
 }
 
+// EntryDate returns the date for a write, or zero. For some seconds after a small step of the wall clock, that is the
+// last agreed date carried forward. Nothing expires by it. A suspension shows as a large step.
+func (c *Clock) EntryDate(now time.Duration) time.Duration {
+	date, known := c.Date(now)
+	if recent := c.state.Load().recent; !known && recent != nil {
+		r, e := c.env.Clocks(), recent.asOf(now)
+		if middle := e.least + e.spread()/2; e.spread() <= maxSpread && (r.Wall-r.Monotonic-middle).Abs() <= maxSpread/2 {
+			return now + e.least
+		}
+	}
+	return date.Earliest
+}
+
 // RoughDate is the agreed date, or else the machine's own, which may be wrong by any amount. Any goroutine may call it.
 func (c *Clock) RoughDate() time.Duration {
 	r := c.env.Clocks()

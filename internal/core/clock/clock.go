@@ -82,8 +82,8 @@ type state struct {
 	wall, boot time.Duration
 	// wallFloor is how far ahead the wall clock must be. Setting it back could hide a suspension.
 	wallFloor time.Duration
-	// agreed is nil while the date is unknown.
-	agreed *estimate
+	// agreed is nil while the date is unknown, and recent is the last that was not.
+	agreed, recent *estimate
 }
 
 // New returns a clock that has yet to hear from any other.
@@ -96,6 +96,9 @@ func New(region topology.Region, env Env, logger *slog.Logger) *Clock {
 func (c *Clock) beginEra() {
 	s, _ := c.measure()
 	s.era, c.witnesses, c.jury.jurors = Era(c.env.Random()), nil, nil
+	if old := c.state.Load(); old != nil {
+		s.recent = old.recent
+	}
 	c.state.Store(s)
 }
 
@@ -172,5 +175,8 @@ func (c *Clock) Tick() {
 	}
 	c.own.at = own.at
 	s.agreed = c.jury.review(c.agree(old.agreed), c.own)
+	if s.recent = old.recent; s.agreed != nil && s.agreed.spread() <= maxSpread {
+		s.recent = s.agreed
+	}
 	c.state.Store(s)
 }
