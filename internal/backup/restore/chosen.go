@@ -149,13 +149,30 @@ func (s *sender) replace(to *load.Server, u *user) error {
 	s.large.Go(func() error {
 		ctx, cancel := context.WithTimeoutCause(s.ctx, largeWriteTime, errTooSlow)
 		defer cancel()
-		err := judge(do(ctx, to, write...))
+		err := judge(s.tryLarge(ctx, to, u, write))
 		if err != nil {
 			s.fail(err)
 		}
 		return err
 	})
 	return context.Cause(s.ctx)
+}
+
+// tryLarge gives a write's answer, or else errTooSlow once the attempt has ended and the write can no longer run.
+// It may still be on its way then, and so an empty one uses up its ONCE id.
+func (s *sender) tryLarge(attempt context.Context, to *load.Server, u *user, write load.Command) *redis.Cmd {
+	reply := do(attempt, to, write...)
+	if !errors.Is(reply.Err(), errTooSlow) {
+		return reply
+	}
+	options := write[2:slices.Index(write, any("RUN"))]
+	switch empty := do(s.ctx, to, load.Atomically(u.name, options, u.step(0, command.LoadPut, nil))...); {
+	case redis.HasErrorPrefix(empty.Err(), "ONCE id was already used"): // so the write has run, and a repeat gets its answer
+		return do(s.ctx, to, write...)
+	case empty.Err() != nil:
+		return empty
+	}
+	return reply
 }
 
 // putUnkeyed stores a user's ONCE ids in writes of their own, so that the keys may still fit in one.

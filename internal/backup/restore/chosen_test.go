@@ -1,0 +1,60 @@
+package restore
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/redis/go-redis/v9"
+
+	"github.com/homestead-db/homestead/internal/redis/command"
+	"github.com/homestead-db/homestead/internal/transfer/load"
+)
+
+func TestALargeWriteIsGivenUpOnlyOnceItCannotRun(t *testing.T) {
+	for _, arrives := range []bool{false, true} {
+		attempt, giveUp := context.WithCancelCause(t.Context())
+		defer giveUp(nil)
+		var ran sync.Map // the first request with each ONCE id
+		serve := func(conn net.Conn) {
+			defer func() { _ = conn.Close() }()
+			buf := make([]byte, 4096)
+			for n, err := conn.Read(buf); err == nil; n, err = conn.Read(buf) {
+				request, reply := string(buf[:n]), "$0\r\n\r\n"
+				if words := strings.Split(request, "\r\n"); words[2] == "hello" {
+					reply = "-ERR unknown command\r\n"
+				} else if words[2] == "HS.DO" && attempt.Err() == nil {
+					if arrives {
+						ran.Store(words[8], request)
+					}
+					giveUp(errTooSlow)
+					return
+				} else if words[2] == "HS.DO" {
+					if first, _ := ran.LoadOrStore(words[8], request); first != request {
+						reply = "-ERR ONCE id was already used with other commands\r\n"
+					}
+				}
+				_, _ = io.WriteString(conn, reply)
+			}
+		}
+		server, err := load.Dial(t.Context(), redis.Options{Addr: "mock", DisableIdentity: true, Dialer: func(context.Context, string, string) (net.Conn, error) {
+			near, far := net.Pipe()
+			go serve(far)
+			return near, nil
+		}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer func() { _ = server.Close() }()
+		u := &user{name: []byte("ann")}
+		write := once(u, u.step(1, command.LoadPut, []byte("large")))
+		err = new(job).newSender(t.Context()).tryLarge(attempt, server, u, write).Err()
+		if _, usedUp := ran.Load(write[3]); !usedUp || errors.Is(err, errTooSlow) == arrives || arrives && err != nil {
+			t.Errorf("a write that has arrived (%t) gives %v, and its id is used up: %t", arrives, err, usedUp)
+		}
+	}
+}
