@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Tests.** `TestANodeWithoutItsFolderRefusesCalls` and `threads/info_kills_a_node_that_waits_for_its_volume.py`.
+**Tests.** `TestANodeWithoutItsFolderAnswersEveryCommand` and `threads/info_kills_a_node_that_waits_for_its_volume.py`.

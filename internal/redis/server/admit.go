@@ -78,7 +78,11 @@ func (c *conn) enter(window *admission.Window, k *call.Call, bytes int, begun bo
 	if !k.Bulk {
 		waited += b.unseen
 	}
-	k.Waited = max(k.Waited, min(waited, c.server.limits.roomTimeout)) // an expensive read may have run for longer
+	longest := c.server.limits.roomTimeout
+	if c.routing != nil && c.now <= c.routing.deadline { // so it may have waited for other nodes
+		longest = max(longest, defaultRouteLimits.maxWaitTime)
+	}
+	k.Waited = max(k.Waited, min(waited, longest)) // an expensive read may have run for longer
 	return seat, full
 }
 

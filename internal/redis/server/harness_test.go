@@ -239,7 +239,7 @@ func startRig(t testing.TB, adjust func(*Options, *limits)) *rig {
 	}}
 	r := &rig{t: t, backend: newFakeBackend(t, cluster)}
 	options, bounds := Options{Cluster: cluster, Self: cluster.Nodes[2], Backend: r.backend, TokenKey: []byte("key")}, defaultLimits
-	bounds.expensiveTime = time.Hour // as tests hold such reads for as long as they need
+	bounds.expensiveTime, bounds.maxWaitTime = time.Hour, time.Hour // as tests hold such requests for as long as they need
 	loop, err := poll.New()
 	must(t, err)
 	if options.Loop = loop; adjust != nil {

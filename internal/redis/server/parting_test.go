@@ -83,7 +83,7 @@ func (s *stop) request(request string) {
 
 func TestAStopNeverSplitsAPipelineHoweverSlowAndHalting(t *testing.T) {
 	for _, opening := range []string{"CLIENT SETINFO LIB-NAME go-redis", "CLIENT SETINFO LIB-NAME redis-py", "PING", "info"} {
-		s, parts := startStop(t, opening), 20
+		s, parts := startStop(t, opening), 60
 		if opening == "info" {
 			parts = 6
 		}

@@ -38,6 +38,8 @@ type routeLimits struct {
 	fetchTime time.Duration
 	// maxDrainTime is the longest that one client's old requests hold up others at a new primary.
 	maxDrainTime time.Duration
+	// maxWaitTime is how much of its time a request may spend waiting for other nodes. The rest suffices for a write.
+	maxWaitTime time.Duration
 	// maxTurnTime is the longest that a WATCH waits for its shard to settle.
 	maxTurnTime time.Duration
 	// awaitedCalls in a row show that a client which need not await its requests does.
@@ -45,8 +47,8 @@ type routeLimits struct {
 }
 
 var defaultRouteLimits = routeLimits{
-	redirectInterval: 500 * time.Millisecond, passingTime: 250 * time.Millisecond, fetchTime: 500 * time.Millisecond,
-	maxDrainTime: 3 * time.Second, maxTurnTime: time.Second, awaitedCalls: 64,
+	redirectInterval: 500 * time.Millisecond, passingTime: 250 * time.Millisecond, fetchTime: time.Second,
+	maxDrainTime: 3 * time.Second, maxWaitTime: 1300 * time.Millisecond, maxTurnTime: time.Second, awaitedCalls: 64,
 }
 
 const (
@@ -62,10 +64,11 @@ const (
 	errCrossSlots refusal = "CROSSSLOT Keys in request don't hash to the same slot"
 	errUnrouted   refusal = "ERR ioredis sends HS.DO to any node, where it could change places with other commands: " +
 		"send FCALL hs.do 1 key ... in place of HS.DO key ..."
-	errPassed   refusal = tryAgain + "this request was redirected, and later ones have run before it"
-	errSkipped  refusal = tryAgain + causeSkipped
-	errQueued   refusal = tryAgain + "this slot has moved, and earlier requests for it are still waiting at another node"
-	errOrphaned refusal = tryAgain + "a node has failed, and this transaction's WATCH may have been there"
+	errPassed    refusal = tryAgain + "this request was redirected, and later ones have run before it"
+	errSkipped   refusal = tryAgain + causeSkipped
+	errQueued    refusal = tryAgain + "this slot has moved, and earlier requests for it are still waiting at another node"
+	errUndrained refusal = tryAgain + "another node may have earlier requests for this slot, and has not said so in time"
+	errOrphaned  refusal = tryAgain + "a node has failed, and this transaction's WATCH may have been there"
 )
 
 // routing is the state of a connection to the cluster port.
@@ -79,6 +82,9 @@ type routing struct {
 	agedBytes int
 	agedAt    uint64
 	drained   topology.Drained
+	// undrained is that wait's report, if it had not come by the deadline of the request in hand.
+	undrained *drainReport
+	deadline  time.Duration
 	// The request in hand waits for the redirect with the id heldBy, or is the one with the id resent.
 	heldBy, resent uint64
 	// orphaned is that of the latest shard for which a transaction was refused.
@@ -92,6 +98,8 @@ type routing struct {
 	readBytes, begunBytes, ranBytes, submitted uint64
 	slot                                       topology.Slot
 	parked, atBarrier                          bool
+	// finished says that it runs no more input.
+	finished bool
 	// readsOn says that the latest read may have left some input, perhaps where TLS has decrypted it.
 	readsOn bool
 	// Drains have covered the input up to drainedBytes.
@@ -181,7 +189,10 @@ func (c *conn) route(spec *command.Spec, args [][]byte, sentAs []byte) error {
 
 func (c *conn) routeSlot(slot topology.Slot, name []byte, spec *command.Spec, args [][]byte, watches bool) error {
 	defer c.countWaits(c.backlog.arrived, c.backlog.excused)
-	c.followRedirect(slot)
+	c.setRouteDeadline()
+	if err := c.followRedirect(slot); err != nil {
+		return err
+	}
 	if err := c.letOthersPass(slot, args); err != nil {
 		return err
 	}
@@ -214,6 +225,14 @@ func (c *conn) routeSlot(slot topology.Slot, name []byte, spec *command.Spec, ar
 	return c.redirectIfAlone(slot, name, args, spec.Flags&command.Write == 0 && (spec.Name != "hs.do" || !mayWrite(args)))
 }
 
+// setRouteDeadline bounds the waits of the request in hand. A bulk load is slowed instead, for as long as a drain can take.
+func (c *conn) setRouteDeadline() {
+	r, l := c.routing, &c.server.limits
+	if r.deadline = max(c.since()+l.maxWaitTime, c.now+l.passingTime); c.has(library.Waits) && c.backlog.seatedInBulk(c.now) {
+		r.deadline += l.maxDrainTime + callTime
+	}
+}
+
 // countWaits has the waits since those times were read count against the request in hand, and those behind it.
 func (c *conn) countWaits(arrived, excused time.Duration) {
 	c.backlog.arrived, c.backlog.excused = arrived, excused
@@ -221,7 +240,7 @@ func (c *conn) countWaits(arrived, excused time.Duration) {
 
 // routeWatch lets a transaction begin only where every map will send the rest of it.
 func (c *conn) routeWatch(slot topology.Slot) error {
-	c.awaitAtMost(c.server.limits.maxTurnTime, func() bool {
+	c.awaitAtMost(min(c.server.limits.maxTurnTime, c.routing.deadline-c.now), func() bool {
 		layout, shard := c.shardLayout(slot)
 		return !layout.Direct || shard.Phase != topology.Turning
 	})

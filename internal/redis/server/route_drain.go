@@ -38,9 +38,9 @@ func (s *Server) Drain() topology.Drained {
 			drains = append(drains, &drain{conn: c, heldUp: true})
 		}
 	}
-	for due, left := poll.Now()+s.limits.maxDrainTime, slices.Clone(drains); ; time.Sleep(time.Millisecond) {
-		now := poll.Now()
-		if left = slices.DeleteFunc(left, func(d *drain) bool { return d.ended(now >= due) }); len(left) == 0 || now >= due+callTime {
+	for began, left := poll.Now(), slices.Clone(drains); ; time.Sleep(time.Millisecond) {
+		lasted := poll.Now() - began
+		if left = slices.DeleteFunc(left, func(d *drain) bool { return d.ended(lasted) }); len(left) == 0 || lasted >= s.limits.maxDrainTime+callTime {
 			break
 		}
 	}
@@ -51,14 +51,14 @@ func (s *Server) Drain() topology.Drained {
 	return report
 }
 
-func (d *drain) ended(overdue bool) bool {
+func (d *drain) ended(lasted time.Duration) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	deaf, first := d.deaf.Load(), !d.read
+	deaf, first, overdue := d.deaf.Load(), !d.read, lasted >= d.server.limits.maxDrainTime
 	if d.closed {
 		return true
 	}
-	if d.read = d.read || d.followInput(overdue || deaf); !d.read {
+	if d.read = d.read || d.followInput(lasted >= d.server.limits.passingTime, overdue || deaf); !d.read {
 		return false
 	}
 	popped := d.routing.submitted - uint64(d.queue.calls)
@@ -70,14 +70,15 @@ func (d *drain) ended(overdue bool) bool {
 	return popped >= d.calls || deaf
 }
 
-// followInput reports whether all the input has been submitted, reported or skipped.
-func (d *drain) followInput(giveUp bool) bool {
+// followInput reports whether all the input has been submitted, reported or skipped. A backlog is reported once
+// the drain is slow, if it can be searched, and then holds up only its own slots.
+func (d *drain) followInput(slow, giveUp bool) bool {
 	r, unread := d.routing, d.socket.Unread()
 	if d.heldUp {
 		d.bytes, d.heldUp = r.readBytes+uint64(unread), unread >= readBytes || r.readsOn || d.backlog.stream
 		r.drainedBytes = d.bytes
 	}
-	if r.begunBytes >= d.bytes || d.work == nil && (r.readBytes >= d.bytes || unread == 0) && d.backlog.bytes+len(d.input) == 0 {
+	if r.finished || r.begunBytes >= d.bytes || d.work == nil && (r.readBytes >= d.bytes || unread == 0) && d.backlog.bytes+len(d.input) == 0 {
 		return true
 	}
 	if held := d.server.turns.redirects.Advance(r.heldBy, topology.Away, poll.Now()); redirect.KeepsPlace(held) {
@@ -94,6 +95,8 @@ func (d *drain) followInput(giveUp bool) bool {
 		from = d.search()
 	case r.parked:
 		from = r.ranBytes
+	case slow && !giveUp && d.work != nil && !d.heldUp && r.readBytes >= d.bytes && d.backlog.bytes <= maxSearchedBytes && d.work.batch.behind != nil:
+		from = d.search()
 	case !giveUp:
 		return false
 	}

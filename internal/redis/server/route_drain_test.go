@@ -2,6 +2,7 @@ package server
 
 import (
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -123,4 +124,45 @@ func TestOnlyAClientThatAwaitsItsWritesHasOneRedirected(t *testing.T) {
 
 func TestANamelessClientsMapListsReplicas(t *testing.T) {
 	startRoutedRig(t, nil).dial().play(`CLUSTER SLOTS -> [[0 4095 ["127.0.0.1" 13 …] ["127.0.0.1" 13 …]] [4096 …]`)
+}
+
+func TestADrainDoesNotWaitForInputThatWillNeverRun(t *testing.T) {
+	r := startRoutedRig(t, func(l *limits) { l.maxDrainTime, l.patience = time.Hour, time.Hour })
+	p := r.dialNamed("ioredis")
+	p.send("QUIT", "INCR c")
+	p.expect("OK")
+	r.awaitDrain(t)
+}
+
+func (r routedRig) awaitDrain(t *testing.T) topology.Drained {
+	t.Helper()
+	var report atomic.Pointer[topology.Drained]
+	go func() { report.Store(new(r.Drain())) }()
+	eventually(t, "the drain has ended", func() bool { return report.Load() != nil })
+	return *report.Load()
+}
+
+func TestABacklogHoldsUpOnlyItsOwnSlots(t *testing.T) {
+	r, p := startDrainedRig(t, time.Hour)
+	r.backend.hold()
+	p.send("INCR b", "DBSIZE", "INCR c")
+	first := r.backend.take(t, 1)
+	defer p.expect("1", "…", "1")
+	defer r.backend.answer(first)
+	if got := r.awaitDrain(t).Redirects; len(got) != 1 || got[0] != redirect.Queued(slotC) {
+		t.Errorf("the drain reports %v", got)
+	}
+}
+
+func TestARequestIsRefusedIfAnotherNodeIsSilentAndTheNextGoesOnWaiting(t *testing.T) {
+	r := startRoutedRig(t, func(l *limits) { l.maxWaitTime = 0 })
+	r.backend.turn(0, 3, 3, topology.Settled)
+	p, barriers := r.dialNamed("ioredis"), make(chan barrier, 8)
+	r.backend.barriers.Store(&barriers)
+	const silent = "-TRYAGAIN: another node…"
+	p.send("INCR b", "MULTI", "INCR b", "EXEC")
+	p.expect(silent, "OK", "QUEUED", silent)
+	p.play("INCR b -> " + silent)
+	(<-barriers).done(topology.Drained{})
+	p.play("INCR b -> 1")
 }

@@ -1,7 +1,6 @@
 package server
 
 import (
-	"cmp"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -30,7 +29,12 @@ type turnWait struct {
 	turn uint64
 	// againUntil is set while the client may have been turned for only one slot, and be fetching the map that turns the rest.
 	againUntil time.Duration
+	// report is set if a request has given up on it. The next one goes on waiting, or a silent node would have all refused.
+	report *drainReport
 }
+
+// A drainReport is nil until the other nodes have drained.
+type drainReport = atomic.Pointer[topology.Drained]
 
 // WithWatches implements directory.Clients.
 func (s *Server) WithWatches(f func(watched func(topology.Slot) bool)) {
@@ -68,7 +72,7 @@ func (c *conn) releaseSlot() {
 }
 
 // followRedirect holds up a request that was sent behind a redirected one, until that has run at the new primary.
-func (c *conn) followRedirect(slot topology.Slot) {
+func (c *conn) followRedirect(slot topology.Slot) error {
 	r, l := c.routing, &c.server.limits
 	m, _ := c.moveOf(slot)
 	free := func() bool {
@@ -76,9 +80,13 @@ func (c *conn) followRedirect(slot topology.Slot) {
 	}
 	if m.id != 0 && !free() {
 		r.heldBy = m.id
-		c.awaitAtMost(redirect.Memory, free)
+		c.awaitAtMost(r.deadline-c.now, free)
 		r.heldBy, r.tryAt = 0, c.now+l.redirectInterval // as the client has turned, and a redirect would be passed
+		if !free() {
+			return errQueued
+		}
 	}
+	return nil
 }
 
 // letOthersPass holds up a client that may just have been turned to this node, until what it sent to others has ended.
@@ -93,10 +101,28 @@ func (c *conn) letOthersPass(slot topology.Slot, words [][]byte) error {
 	if r.resent != 0 || !early && (!primary || !c.awaitsOthers(slot, shard)) {
 		return nil
 	}
-	if layout.Direct && (r.agedBytes <= 0 || r.agedAt < shard.Turned) {
-		c.awaitDrains(nil)
+	id := o.Cluster.ShardOf(slot)
+	if r.waited == nil {
+		r.waited = make(map[topology.Shard]turnWait)
 	}
-	for began := c.now; !c.stopped.Load(); {
+	switch w := r.waited[id]; {
+	case !layout.Direct:
+		r.undrained = nil
+	case r.agedBytes > 0 && r.agedAt >= shard.Turned:
+	case w.report != nil && w.turn == shard.Turned:
+		if r.agedBytes = 0; !c.awaitReport(w.report) { // which is older than this input, and so covers no other shard
+			r.agedBytes, r.agedAt = c.waitingBytes(), layout.Serial
+		}
+	default:
+		c.awaitDrains(nil)
+		if r.undrained != nil && primary {
+			r.waited[id] = turnWait{turn: shard.Turned, report: r.undrained}
+		}
+	}
+	for began := c.now; ; {
+		if r.undrained != nil {
+			return errUndrained
+		}
 		if id, found := redirect.Find(r.drained.Redirects, slot, words); found {
 			return c.takePlace(id)
 		}
@@ -104,16 +130,17 @@ func (c *conn) letOthersPass(slot topology.Slot, words [][]byte) error {
 		if awaited == nil {
 			break
 		}
-		if c.now-began >= c.server.limits.maxDrainTime && slices.ContainsFunc(awaited, redirect.IsQueued) {
+		until := r.deadline
+		if slices.ContainsFunc(awaited, redirect.IsQueued) { // so it is as if late in a pipeline
+			until = began + c.server.limits.maxDrainTime
+		}
+		if r.deadline = max(r.deadline, until); c.now >= until {
 			return errQueued // as two clients may be waiting for each other
 		}
 		c.awaitAtMost(retryInterval, func() bool { return false })
 		c.awaitDrains(awaited)
 	}
-	if r.waited == nil {
-		r.waited = make(map[topology.Shard]turnWait)
-	}
-	if id := o.Cluster.ShardOf(slot); primary && r.waited[id].turn < shard.Turned {
+	if old := r.waited[id]; primary && (old.turn < shard.Turned || old.report != nil) {
 		w := turnWait{turn: shard.Turned}
 		if r.drained.Redirecting {
 			w.againUntil = c.now + c.server.limits.fetchTime
@@ -123,33 +150,48 @@ func (c *conn) letOthersPass(slot topology.Slot, words [][]byte) error {
 	return nil
 }
 
-// awaitDrains has the other nodes advance some of their redirects and drain. The input that has arrived waits too, and so need not again.
-func (c *conn) awaitDrains(requests []topology.Redirect) {
+// awaitDrains has the other nodes advance some of their redirects and drain, and reports whether they did so in time.
+// The input that has arrived waits too, and so need not again.
+func (c *conn) awaitDrains(requests []topology.Redirect) bool {
 	r, backend := c.routing, c.server.options.Backend
 	c.readAhead()
-	r.agedBytes, r.agedAt = 1+len(c.work.batch.behind)+c.backlog.bytes, backend.Layout().Serial
-	var report atomic.Pointer[topology.Drained]
+	r.agedBytes, r.agedAt = c.waitingBytes(), backend.Layout().Serial
+	report := new(drainReport)
 	backend.AwaitDrains(requests, func(d topology.Drained) {
 		report.Store(&d)
 		c.task.Wake()
 	})
+	return c.awaitReport(report)
+}
+
+func (c *conn) waitingBytes() int { return 1 + len(c.work.batch.behind) + c.backlog.bytes }
+
+func (c *conn) awaitReport(report *drainReport) (came bool) {
+	r := c.routing
+	defer c.wakeAt(r.deadline).Stop()
 	r.atBarrier = true
 	c.await(func() bool {
-		if report.Load() != nil || c.stopped.Load() {
+		if report.Load() != nil || c.now >= r.deadline {
 			return true
 		}
 		c.readAhead() // for a drain to search
-		return false
+		return c.output.aborted.Load()
 	})
-	r.atBarrier, r.drained = false, *cmp.Or(report.Load(), new(topology.Drained))
 	c.work.batch.void.Fill() // even if the report came at once
+	r.atBarrier, r.undrained = false, report
+	if drained := report.Load(); drained != nil {
+		r.drained, r.undrained = *drained, nil
+	}
+	return r.undrained == nil
 }
 
 // takePlace lets the request in hand run as a redirected one, unless that has been passed.
 func (c *conn) takePlace(id uint64) error {
 	r := c.routing
-	c.awaitDrains([]topology.Redirect{{ID: id, State: topology.Arrived}})
-	if r.resent = id; slices.ContainsFunc(r.drained.Redirects, func(e topology.Redirect) bool { return e.ID == id && e.State == topology.Passed }) {
+	if r.resent = id; !c.awaitDrains([]topology.Redirect{{ID: id, State: topology.Arrived}}) {
+		return errUndrained
+	}
+	if slices.ContainsFunc(r.drained.Redirects, func(e topology.Redirect) bool { return e.ID == id && e.State == topology.Passed }) {
 		return errPassed
 	}
 	return nil
@@ -160,6 +202,7 @@ func (c *conn) leavePlace() {
 	r := c.routing
 	defer c.countWaits(c.backlog.arrived, c.backlog.excused)
 	c.awaitCalls()
+	r.deadline = max(r.deadline, c.now+c.server.limits.passingTime)
 	c.awaitDrains([]topology.Redirect{{ID: r.resent, State: topology.Answered}})
 	r.resent = 0
 }
@@ -171,7 +214,7 @@ func (c *conn) awaitsOthers(slot topology.Slot, shard *topology.ShardLayout) boo
 	}
 	r := c.routing
 	w := r.waited[c.server.options.Cluster.ShardOf(slot)]
-	return w.turn < shard.Turned || c.now < w.againUntil ||
+	return w.turn < shard.Turned || w.report != nil || c.now < w.againUntil ||
 		slices.ContainsFunc(r.drained.Redirects, func(e topology.Redirect) bool { return e.Slot == slot })
 }
 
