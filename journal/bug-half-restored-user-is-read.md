@@ -10,6 +10,8 @@
 
 The fence is in the partition's header, which every read has in hand. A record of its own would have cost cold users a disk read. Placeholders in the keys themselves would have had to be understood by every command, scan and feed. Storing members before their records, without a fence, covers large collections but not many keys.
 
+At first a rerun passed over a user whose keys had expired meanwhile, so nothing lifted that fence. Another model found that, with `fence_outlasts_its_keys.py`.
+
 **The cost.** A restore that is killed leaves its user refusing calls until it is run again. A program looks its header up once more. Until an upgrade is finished there are no fences. `SCAN`, `DBSIZE` and feeds still show the steps.
 
-**Tests.** `TestNobodyReadsAUserWhoIsHalfRestored` and `TestAFenceAdmitsOnlyItsRestoreAndAnErasure`.
+**Tests.** `TestNobodyReadsAUserWhoIsHalfRestored`, `TestARestoreLiftsAFenceAlthoughItsKeysHaveExpired` and `TestAFenceAdmitsOnlyItsRestoreAndAnErasure`.

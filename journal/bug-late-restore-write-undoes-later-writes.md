@@ -8,4 +8,6 @@
 
 **The fix.** An empty write first uses up its `ONCE` id. If that shows that the large one has run, a repeat fetches its answer.
 
+The same model showed that, amid an upgrade, such a cut made a small user's restore go in steps that no fence hid (`small_user_is_half_restored_amid_an_upgrade.py`, its only test). A large write is now never given up until fences exist.
+
 **Test.** `TestALargeWriteIsGivenUpOnlyOnceItCannotRun`.

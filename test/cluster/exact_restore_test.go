@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/homestead-db/homestead/internal/lab/dev"
 	"github.com/homestead-db/homestead/internal/lab/dev/devtest"
@@ -108,5 +109,29 @@ func TestNobodyReadsAUserWhoIsHalfRestored(t *testing.T) {
 	w.expectTool(true, "Restored 24000 keys", restore...)
 	if got := w.strongly(usEast, "{ann}", sample); got != "["+all("right")+"]" {
 		t.Errorf("the restored user reads %s", got)
+	}
+}
+
+func TestARestoreLiftsAFenceAlthoughItsKeysHaveExpired(t *testing.T) {
+	url := "file://" + filepath.Join(t.TempDir(), "backups")
+	w := startWith(t, dev.Options{Shards: 1, Workload: twoNearRegions()})
+	create := []string{"backup", "create", "--to", url, "--addr", w.addrIn(usWest)}
+	w.surely(usWest, "SET", "balance:{ann}", 100)
+	w.expectTool(true, "has every write", create...)
+	var moment time.Time
+	for present := any(int64(0)); present == int64(0); present = w.surely(usWest, "EXISTS", "offer:{ann}") {
+		w.surely(usWest, "SET", "offer:{ann}", 1, "PX", 2000)
+		moment = time.Now()
+	}
+	w.awaitText("0", func() string { return fmt.Sprint(w.surely(usWest, "EXISTS", "offer:{ann}")) })
+	w.expectTool(true, "has every write", create...)
+	restore := []string{"restore", "--from", url, "--addr", w.addrIn(usWest), "--match", "offer:*", "--replace", "--at", moment.Format(time.RFC3339Nano)}
+	for _, words := range [][]string{restore, append(restore, "--partition", "ann")} {
+		w.expectTool(false, "nothing was restored", words...)
+		w.surely(usWest, "HS.LOAD", "ann", 7, 0, "fence", "offer:*")
+		w.expectTool(true, "Restored 0 keys of 1 partition", words...)
+		if got := w.strongly(usWest, "{ann}", []any{"GET", "balance:{ann}"}); got != "[100]" {
+			t.Errorf("the user's other key reads %s", got)
+		}
 	}
 }

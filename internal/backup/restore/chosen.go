@@ -28,7 +28,10 @@ const (
 	piecesAtOnce   = 8
 )
 
-var errTooSlow = errors.New("the cluster does not take so large a write")
+var (
+	errTooSlow = errors.New("the cluster does not take so large a write")
+	errNoMatch = errors.New("no key of the backup matches at that moment; nothing was restored")
+)
 
 func (j *job) restoreChosen(ctx context.Context, a *archive.Archive) error {
 	if j.Pattern == nil {
@@ -43,7 +46,7 @@ func (j *job) restoreChosen(ctx context.Context, a *archive.Archive) error {
 			return err
 		}
 	}
-	return j.pass(ctx, "restoring", shards, func(ctx context.Context, shard topology.Shard) error {
+	err := j.pass(ctx, "restoring", shards, func(ctx context.Context, shard topology.Shard) error {
 		s := j.newSender(ctx)
 		err := j.moment.Each(ctx, shard, func(p *archive.Partition) error {
 			u := j.userOf(p)
@@ -54,11 +57,28 @@ func (j *job) restoreChosen(ctx context.Context, a *archive.Archive) error {
 				return s.replace(j.serverFor(region), u)
 			} else if p.Erased {
 				j.count(func(r *Result) { r.Erased++ })
+			} else if j.mayBeFenced(p) {
+				return s.send(j.near, u.name, u.step(0, command.LoadExpect, nil), func(reply *redis.Cmd) error {
+					if !redis.HasErrorPrefix(reply.Err(), command.LoadFencedCode) {
+						return unlessErased(reply)
+					}
+					return s.settle(u, s.replaceInSteps(j.near, u))
+				})
 			}
 			return nil
 		})
 		return cmp.Or(err, s.flush())
 	})
+	if r := &j.result; err == nil && r.Users+r.Erased+r.Exist+r.Partial+r.Lost == 0 {
+		return errNoMatch
+	}
+	return err
+}
+
+// mayBeFenced reports whether a user without keys had some that have since expired. An earlier
+// run may have been killed amid those, and only this one can then lift its fence.
+func (j *job) mayBeFenced(p *archive.Partition) bool {
+	return j.Replace && j.fences && command.Loadable(p.Effects, j.Pattern, 0).Keys > 0
 }
 
 // verifyChosen also refuses a name that the backup has nothing for, which is likely a mistake.
@@ -68,9 +88,13 @@ func (j *job) verifyChosen(ctx context.Context, shards []topology.Shard) error {
 		causes[string(name)] = "the backup has no chosen key of partition %.64q at that moment, or all have expired since"
 	}
 	err := j.verify(ctx, shards, func(p *archive.Partition) {
-		keys := j.userOf(p).Keys
+		u := j.userOf(p)
+		due, doubted := u.Keys > 0, u.Keys == 0 && j.mayBeFenced(p)
+		if doubted && len(j.Partitions) > 0 {
+			due = do(ctx, j.near, u.step(0, command.LoadExpect, nil)...).Err() != nil
+		}
 		j.count(func(*Result) {
-			if found = found || keys > 0; keys > 0 {
+			if found = found || due || doubted; due {
 				delete(causes, string(p.Name))
 			} else if _, named := causes[string(p.Name)]; named && p.Erased {
 				causes[string(p.Name)] = "partition %.64q has been erased since that moment"
@@ -83,7 +107,7 @@ func (j *job) verifyChosen(ctx context.Context, shards []topology.Shard) error {
 		}
 	}
 	if err == nil && !found {
-		err = errors.New("no key of the backup matches at that moment; nothing was restored")
+		err = errNoMatch
 	}
 	return err
 }
@@ -143,7 +167,7 @@ func (s *sender) replace(to *load.Server, u *user) error {
 		}
 		return s.settle(u, err)
 	}
-	if len(pieces[0].effects) <= pieceBytes {
+	if len(pieces[0].effects) <= pieceBytes || !s.fences { // without those, clients would see the steps
 		return s.send(to, u.name, write, judge)
 	}
 	s.large.Go(func() error {
