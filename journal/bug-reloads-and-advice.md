@@ -12,7 +12,7 @@ A bad file should change nothing. We cut each of a node's files at every byte, a
 
 A block without an end is now refused. So is a list that lacks a node, if the last one had them all. That check is only for reloads, so that files which started before still start.
 
-A cut between two users, gateways or certificates leaves a file that someone could have meant. A closing mark would show it, but files that people write have none. The manual says to rename files into place.
+A cut between two users, gateways or certificates leaves a file that someone could have meant. [A closing mark](bug-file-cut-between-entries.md) now shows it.
 
 Reading also showed that a clients' certificate was served before it was valid, so that every new client would refuse the node. The former one now stays until then.
 

@@ -66,7 +66,7 @@ func WriteCluster(path string, c *topology.Cluster) error { return writeCluster(
 func writeCluster(path string, c *topology.Cluster, members *roll) error {
 	f := newClusterFile(c)
 	f.Roll = members
-	return writeTOML(path, "Generated. An older copy admits members that were added since, and also those that were removed.", f)
+	return writeTOML(path, "Generated. An older copy admits members that were added since, and also those that were removed.", f, members != nil)
 }
 
 // CheckCluster reports why processes would refuse the cluster's file.

@@ -65,9 +65,11 @@ type user struct {
 }
 
 // Write saves the file.
-func (f File) Write(path string) error {
+func (f File) Write(path string) error { return f.write(path, false) }
+
+func (f File) write(path string, forCopying bool) error {
 	f.Version = formatVersion
-	return writeTOML(path, "Generated. Relative paths start from this file's folder.", f)
+	return writeTOML(path, "Generated. Relative paths start from this file's folder.", f, forCopying)
 }
 
 // Load reads a node's or gateway's file, and the files that it names.

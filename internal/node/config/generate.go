@@ -176,5 +176,5 @@ func (p plannedProcess) write(base folder, authority *tls.Certificate, issued ed
 			return err
 		}
 	}
-	return p.file.Write(own.resolve(FileName))
+	return p.file.write(own.resolve(FileName), true)
 }

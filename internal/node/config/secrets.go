@@ -176,7 +176,7 @@ func ReadAuthorities(path string) (*x509.CertPool, error) {
 
 // readPEM refuses a file with an unfinished block, which the parsers would skip in silence.
 func readPEM(path string) ([]byte, error) {
-	text, err := os.ReadFile(path)
+	text, err := readWhole(path)
 	if err == nil && bytes.Count(text, []byte("-----BEGIN ")) > bytes.Count(text, []byte("-----END ")) {
 		return nil, fmt.Errorf("%s is cut short: a PEM block has no end", path)
 	}

@@ -22,7 +22,7 @@ const formatVersion = 1
 var wrongType = regexp.MustCompile(`^cannot decode TOML (\w+) into struct field \S+ of type \*?(\w+)$`)
 
 func readTOML(path string, into any) error {
-	data, err := os.ReadFile(path)
+	data, err := readWhole(path)
 	if err != nil {
 		return err
 	}
@@ -53,10 +53,27 @@ func decodeTOML(data []byte, into any) error {
 	return err
 }
 
-func writeTOML(path, comment string, v any) error {
+// A file that is cut between two entries still parses. So one that is copied between hosts says at its start how it ends.
+const (
+	closingLine = "# End of file."
+	openingLine = "# This file is whole only with its closing comment."
+)
+
+// readWhole refuses a file that has the opening line, and not the closing one.
+func readWhole(path string) ([]byte, error) {
+	data, err := os.ReadFile(path)
+	if bytes.Contains(data, []byte(openingLine)) && !bytes.Contains(data, []byte(closingLine)) {
+		return nil, fmt.Errorf("%s is cut short, as it lacks the line %q: copy it again", path, closingLine)
+	}
+	return data, err
+}
+
+func writeTOML(path, comment string, v any, forCopying bool) error {
 	body, err := toml.Marshal(v)
 	if err != nil {
 		return err
+	} else if forCopying {
+		body = fmt.Appendf(nil, "%s\n%s%s\n", openingLine, body, closingLine)
 	}
 	return atomicfile.WriteDurably(path, append([]byte("# "+comment+"\n"), body...), 0o600)
 }

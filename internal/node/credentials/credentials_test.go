@@ -125,6 +125,24 @@ func TestAFileThatIsCutShortChangesNothing(t *testing.T) {
 	}
 }
 
+func TestNoCutOfAGeneratedFileIsTaken(t *testing.T) {
+	path := generate(t.TempDir(), "first")
+	c := must(New(must(config.Load(path))))
+	for _, file := range []string{path, filepath.Join(filepath.Dir(path), "topology.toml")} {
+		whole := must(os.ReadFile(file))
+		for size := len(whole) - 2; size >= 0; size-- {
+			must(0, os.Truncate(file, int64(size)))
+			if _, err := config.Load(path); err == nil || c.reload() == nil {
+				t.Errorf("%s was taken without %.40q", filepath.Base(file), whole[size:])
+			}
+		}
+		must(0, os.WriteFile(file, whole, 0o600))
+	}
+	edited := strings.ReplaceAll(string(must(os.ReadFile(path)))+"moves = false\n", "\n", "\r\n")
+	must(0, os.WriteFile(path, []byte(edited), 0o600))
+	must(0, c.reload())
+}
+
 func TestACertificateIsNotServedBeforeItsTime(t *testing.T) {
 	later := filepath.Dir(generate(t.TempDir(), "first")) // as the bubble's clock starts in 2000
 	synctest.Test(t, func(t *testing.T) {
