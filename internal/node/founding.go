@@ -8,8 +8,10 @@ import (
 
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/founding"
+	"github.com/homestead-db/homestead/internal/node/config"
 	"github.com/homestead-db/homestead/internal/node/status"
 	"github.com/homestead-db/homestead/internal/storage/folder"
+	"github.com/homestead-db/homestead/internal/storage/marks"
 	"github.com/homestead-db/homestead/internal/transport"
 )
 
@@ -54,13 +56,38 @@ func (n *node) foundingStorage() founding.Storage {
 	if err != nil {
 		n.logger.Warn("cannot read which founding the folder is of, so taking the other nodes' word", "error", err)
 	}
-	return founding.Storage{Saved: saved, HasData: n.folder.HasData, Save: func(r founding.Record) {
+	misplaced := ""
+	if saved.ID != 0 {
+		noteWhereabouts(n.config)
+	} else {
+		misplaced = whereElse(n.config)
+	}
+	return founding.Storage{Saved: saved, HasData: n.folder.HasData, Misplaced: misplaced, Save: func(r founding.Record) {
 		n.anchor.Check()
 		if err := n.folder.SaveFounding(r); err != nil {
 			world{n}.Fail(fmt.Errorf("saving the cluster's founding: %w", err))
 		}
+		noteWhereabouts(n.config)
 		n.founding.Store(uint64(r.ID))
 	}}
+}
+
+// noteWhereabouts does without a note that cannot be kept, of which the node warns as it starts.
+func noteWhereabouts(p *config.Process) {
+	_ = marks.NoteWhereabouts(p.Dir, p.Cluster.ID+" "+p.Self.Name)
+}
+
+// whereElse says where a node with an empty folder has its data, if its machine shows that the data is only out of sight.
+func whereElse(p *config.Process) string {
+	last := marks.LastWhereabouts(p.Cluster.ID + " " + p.Self.Name)
+	if last.Folder == "" {
+		return ""
+	} else if last.Unmounted() {
+		return fmt.Sprintf("whose volume is not mounted on %q: if that is gone for good, delete %q first", last.Volume, last.Note)
+	} else if f, err := folder.Check(last.Folder, p.Cluster, p.Self); err == nil && f.Founding != 0 && f.HasData {
+		return fmt.Sprintf("which is %q: mend its `dir`, or delete that folder if its data is not wanted", last.Folder)
+	}
+	return ""
 }
 
 // Founding implements server.Backend.
@@ -76,6 +103,8 @@ func (n *node) reportFounding(s *status.Node) bool {
 		s.Founding = id.String()
 	} else if n.host.Founding().HasData {
 		s.Waiting = append(s.Waiting, status.Wait{For: status.Unrecorded})
+	} else if where := n.host.Founding().Misplaced; where != "" {
+		s.Waiting = append(s.Waiting, status.Wait{For: status.Misplaced + where})
 	} else {
 		s.Waiting = append(s.Waiting, status.Wait{For: status.Unfounded})
 	}

@@ -40,6 +40,7 @@ func RestoreFolders(ctx context.Context, nodes []*config.Process, from string, i
 		if err := copies[i].Restore(ctx, p.Dir, id); err != nil {
 			return fmt.Errorf("%s: %w; empty %s before you try again, and leave out the nodes that are done", p.Self.Name, err, p.Dir)
 		}
+		noteWhereabouts(p)
 		restored(p)
 	}
 	return nil

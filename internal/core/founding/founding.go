@@ -89,6 +89,8 @@ type Storage struct {
 	Save  func(Record)
 	// HasData says that the folder had a store or a log at the start. It is then not empty, even if it has lost its record.
 	HasData bool
+	// Misplaced says where else the node's machine has its data, if it has.
+	Misplaced string
 	// Outlived tells a gateway that the cluster has been founded again. All that it
 	// knows is then of the wrong cluster, so it must start afresh.
 	Outlived func()
@@ -191,8 +193,8 @@ func (m *Member) onQuery(from topology.NodeID, q *Query) {
 			m.ticket = m.env.Random() | 1
 		}
 		a.Awaited, a.Ticket = m.takeOrder(q), m.ticket
-	} else if q.Nonce != 0 && m.ID() == 0 && m.HasData {
-		a.Awaited = ownRecord
+	} else if q.Nonce != 0 && m.ID() == 0 && m.holding() != "" {
+		a.Awaited = m.holding()
 	} else if q.Nonce != 0 && m.ID() == 0 {
 		m.called = q.Nonce
 	}

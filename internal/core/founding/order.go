@@ -34,6 +34,8 @@ const (
 	namedNodes = 8
 	// ownRecord is what a node waits for if it has data, and no founding.
 	ownRecord = "the file `founding`"
+	// ownFolder is what a node waits for if its data is elsewhere on its machine.
+	ownFolder = "the usual volume and `dir`"
 	// spent is a ticket that no founder gives, as theirs are odd. It can only finish a founding.
 	spent = 2
 )
@@ -55,6 +57,7 @@ type task struct {
 	nonce    uint64
 	answered map[topology.NodeID]bool // the roll
 	holder   topology.NodeID          // the first that has answered with data
+	lacked   string                   // by the holder
 	asking   map[topology.Shard]bool  // a call is under way
 	begun    map[topology.Shard]bool
 }
@@ -135,7 +138,7 @@ func (m *Member) takeOrder(q *Query) (awaited string) {
 	}
 	if t := m.task; !t.orders[q.Nonce] { // a node may have got its folder back since the last one
 		t.orders[q.Nonce], t.nonce, t.answered = true, m.env.Random()|1, map[topology.NodeID]bool{m.self.ID: true}
-		if t.holder = 0; m.HasData {
+		if t.holder, t.lacked = 0, m.holding(); t.lacked != "" {
 			t.holder = m.self.ID
 		}
 		for _, n := range m.cluster.Newcomers {
@@ -148,7 +151,7 @@ func (m *Member) takeOrder(q *Query) (awaited string) {
 		return fmt.Sprintf("%d of the shards to begin", m.cluster.Shards-len(m.task.begun))
 	}
 	if m.task.holder != 0 {
-		return fmt.Sprintf("%s of %s, whose folder has data, so the cluster is not new: see `homestead status`", ownRecord, m.nameOf(m.task.holder))
+		return fmt.Sprintf("%s of %s, whose folder has data, so the cluster is not new: see `homestead status`", m.task.lacked, m.nameOf(m.task.holder))
 	}
 	if m.outdated {
 		return "every process, and " + m.self.Name + " last, to be started with the latest topology.toml: " +
@@ -164,6 +167,16 @@ func (m *Member) takeOrder(q *Query) (awaited string) {
 		names = append(names[:namedNodes], fmt.Sprintf("%d more", more))
 	}
 	return "word from " + strings.Join(names, ", ") + ": every node must be running, as a silent one may have the cluster's data"
+}
+
+// holding returns what a node without a founding waits for, if it knows that the cluster is not new.
+func (m *Member) holding() string {
+	if m.HasData {
+		return ownRecord
+	} else if m.Misplaced != "" {
+		return ownFolder
+	}
+	return ""
 }
 
 func (m *Member) tickTask(now time.Duration) {
@@ -196,7 +209,7 @@ func (m *Member) onRollAnswer(from topology.NodeID, a *Answer) {
 		return
 	}
 	if a.Awaited != "" {
-		t.holder = cmp.Or(t.holder, from)
+		t.holder, t.lacked = cmp.Or(t.holder, from), cmp.Or(t.lacked, a.Awaited)
 	}
 	if t.answered[from] = true; len(t.answered) == len(m.nodes) && !m.outdated && t.holder == 0 {
 		id := NewID(t.nonce, m.readByAll())

@@ -161,6 +161,16 @@ func TestNoFoundingBesideDataThatHasLostItsRecord(t *testing.T) {
 	}
 }
 
+func TestNoFoundingBesideAMisplacedFolder(t *testing.T) {
+	for holder := topology.NodeID(1); holder <= 3; holder++ {
+		r := newRoom(file(0), file(0), file(0))
+		r.members[holder].Misplaced = "on a volume"
+		if _, err := r.found(func() {}); err == nil || !strings.Contains(err.Error(), fmt.Sprintf("`dir` of n%d", holder)) || r.members[1].ID() != 0 {
+			t.Errorf("beside the data of node %d, the order led to founding %v, and ended with %v", holder, r.members[1].ID(), err)
+		}
+	}
+}
+
 // giveToGateway adds a gateway, and gives it an order. The error is set when that ends.
 func (r *room) giveToGateway(order func(*Member, func(bool, error))) (m *Member, err *error) {
 	m, err = New(file(0), topology.Node{ID: gateway}, Storage{}, seat{r, gateway}, slog.New(slog.DiscardHandler)), new(error)

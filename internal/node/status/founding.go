@@ -15,6 +15,9 @@ const Unfounded = "the cluster's data, which no running node has: if the cluster
 const Unrecorded = "its file `founding`, as its folder has data and no record of which founding that is of: " +
 	"start any node that has the file, or stop this one and copy the file in from another node or a backup"
 
+// Misplaced begins what a node waits for instead, if its machine knows where its data is.
+const Misplaced = "a restart on its own folder, "
+
 // foundings lists the nodes by the founding that their data is of, if there are several.
 func foundings(answers []Answer) map[string][]string {
 	nodes := map[string][]string{}

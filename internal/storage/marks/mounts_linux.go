@@ -1,0 +1,17 @@
+package marks
+
+import (
+	"path/filepath"
+
+	"golang.org/x/sys/unix"
+)
+
+// isMountPoint takes an absolute path. Before Linux 5.8, it misses a bind mount within one file system.
+func isMountPoint(path string) bool {
+	var own, parent unix.Stat_t
+	var more unix.Statx_t
+	if path == "/" || unix.Statx(unix.AT_FDCWD, path, 0, 0, &more) == nil && more.Attributes&unix.STATX_ATTR_MOUNT_ROOT != 0 {
+		return true
+	}
+	return unix.Stat(path, &own) == nil && unix.Stat(filepath.Dir(path), &parent) == nil && own.Dev != parent.Dev
+}

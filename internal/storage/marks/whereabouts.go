@@ -1,0 +1,59 @@
+package marks
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+)
+
+const whereaboutsLayout = "folder %q\nvolume %q\n"
+
+// Whereabouts say where a node last had its data on this machine. Unlike a roster, they are found without the folder's path.
+type Whereabouts struct {
+	// Folder is empty if the machine has no note.
+	Folder string
+	// Volume is where the folder's file system was mounted.
+	Volume string
+	// Note is the file that says so.
+	Note string
+}
+
+func whereaboutsPath(identity string) (string, error) { return notePath("whereabouts", "/", identity) }
+
+// NoteWhereabouts notes that a folder has the data of the node with some identity.
+func NoteWhereabouts(folder, identity string) error {
+	path, err := whereaboutsPath(identity)
+	if err == nil {
+		err = CheckNotes(folder)
+	}
+	if err == nil {
+		folder, err = filepath.Abs(folder)
+	}
+	if err == nil {
+		folder, err = filepath.EvalSymlinks(folder)
+	}
+	if err != nil {
+		return err
+	}
+	volume := folder
+	for !isMountPoint(volume) {
+		volume = filepath.Dir(volume)
+	}
+	if LastWhereabouts(identity) == (Whereabouts{folder, volume, path}) {
+		return nil
+	}
+	return writeNote(path, fmt.Appendf(nil, whereaboutsLayout, folder, volume))
+}
+
+// LastWhereabouts returns those of the node with some identity.
+func LastWhereabouts(identity string) (w Whereabouts) {
+	w.Note, _ = whereaboutsPath(identity) // without one, there is nothing to read
+	saved, _ := os.ReadFile(w.Note)
+	if _, err := fmt.Sscanf(string(saved), whereaboutsLayout, &w.Folder, &w.Volume); err != nil {
+		return Whereabouts{}
+	}
+	return w
+}
+
+// Unmounted reports whether nothing is mounted where the folder's volume was.
+func (w Whereabouts) Unmounted() bool { return w.Volume != "" && !isMountPoint(w.Volume) }
