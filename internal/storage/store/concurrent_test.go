@@ -18,6 +18,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/storage/delta"
 	"github.com/homestead-db/homestead/internal/storage/once"
 )
 
@@ -43,6 +44,22 @@ var scriptNumberKey = []byte("number")
 func scriptKey(i int) string { return fmt.Sprintf("u%d{tag}%d", i%5, i) }
 
 func newScript(seed uint64, length int) *script {
+	return writeScript(seed, length, false, func(random *rand.Rand, n int, key string) scriptedWrite {
+		return scriptedWrite{n, []Space{0, Records, History, History}[random.IntN(4)], strings.Repeat(fmt.Sprint(n, key), random.IntN(40))}
+	})
+}
+
+// newScriptOfPatches changes the ends of values, often back to what they were.
+func newScriptOfPatches(seed uint64, length int) *script {
+	return writeScript(seed, length, true, func(random *rand.Rand, n int, key string) scriptedWrite {
+		if random.IntN(10) == 0 {
+			return scriptedWrite{number: n}
+		}
+		return scriptedWrite{n, Records, fmt.Sprint(key, noise(300), random.IntN(3))}
+	})
+}
+
+func writeScript(seed uint64, length int, patches bool, next func(random *rand.Rand, n int, key string) scriptedWrite) *script {
 	s := &script{effects: make([][]byte, 1), writes: map[topology.Slot]map[string][]scriptedWrite{}}
 	random, outcome := rand.New(rand.NewPCG(seed, 0)), once.Outcome{Deadline: math.MaxInt32, RESP2: []byte("+OK")}
 	for slot := testSlots.First; slot < testSlots.End; slot++ {
@@ -53,12 +70,15 @@ func newScript(seed uint64, length int) *script {
 		s.effects = append(s.effects, appendTransaction(nil, slot, func(buf []byte) []byte {
 			for range 1 + random.IntN(3) {
 				key := scriptKey(random.IntN(scriptKeys))
-				w := scriptedWrite{n, []Space{0, Records, History, History}[random.IntN(4)], strings.Repeat(fmt.Sprint(n, key), random.IntN(40))}
-				if was := s.at(slot, key, n).space; was != 0 {
-					buf = appendRecord(buf, opDelete, was, []byte(key), nil)
+				w, was := next(random, n, key), s.at(slot, key, n)
+				patch := patches && was.space == w.space
+				if was.space != 0 && !patch {
+					buf = appendRecord(buf, opDelete, was.space, []byte(key), nil)
 				}
 				if w.space == 0 {
 					w.value = ""
+				} else if patch {
+					buf = appendRecord(buf, opPatch, w.space, []byte(key), delta.Append(nil, []byte(was.value), []byte(w.value)))
 				} else {
 					buf = appendRecord(buf, opPut, w.space, []byte(key), []byte(w.value))
 				}
@@ -139,13 +159,17 @@ func TestReadersSnapshotsAndUpkeepRunTogether(t *testing.T) {
 	for seed := range uint64(*crowdSeeds) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			playToACrowd(t, seed)
+			playToACrowd(t, seed, newScript(seed, 3000))
+		})
+		t.Run(fmt.Sprint(seed, " with patches"), func(t *testing.T) {
+			t.Parallel()
+			playToACrowd(t, seed, newScriptOfPatches(seed, 1500))
 		})
 	}
 }
 
-func playToACrowd(t *testing.T, seed uint64) {
-	script, disk := newScript(seed, 3000), &crashableDisk{MemFS: vfs.NewCrashableMem()}
+func playToACrowd(t *testing.T, seed uint64, script *script) {
+	disk := &crashableDisk{MemFS: vfs.NewCrashableMem()}
 	s := must(Open(testDir, Options{FS: disk, MemoryBytes: 1 << 20, FileBytes: 16 << 10}))
 	s.budget.limitBytes = []int64{1, 24 << 10, 200 << 10, 64 << 20}[seed%4]
 	s.pace.Instant = true
