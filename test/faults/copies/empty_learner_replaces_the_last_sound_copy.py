@@ -1,7 +1,7 @@
 """One node of west is down for a while. East's disks are replaced. The shard's other two members in west each have one flipped bit.
 
 The node that is down has a whole, sound copy, so once it is back every confirmed balance must be served.
-No order is given: after a minute the region rebuilds that node's replica on its fourth node, by itself.
+The only order is a true `vouch`. After a minute the region rebuilds that node's replica on its fourth node, by itself.
   --control  brings the node back after 25 s, before that
   --sound    leaves the flipped bits out"""
 import glob
@@ -42,6 +42,8 @@ with real(regions=("west", "east"), size=4, shards=2, top='kept_log = "16MiB"') 
 
     if "--sound" not in sys.argv:
         need(c.wait(lambda: all(said(n, "data is damaged") for n in others), 15), "the trial is void: no damage was found")
+    # Both regions have restarted, so the directory's shard waits for this order, and no move can be planned without it.
+    need(c.wait(lambda: c.run(fourth, "vouch")[0] == 0, 15), "the trial is void: west could not be vouched for")
     if "--control" in sys.argv:
         time.sleep(max(0, 25 - (time.monotonic() - gone)))
     else:
@@ -53,6 +55,7 @@ with real(regions=("west", "east"), size=4, shards=2, top='kept_log = "16MiB"') 
     c.start(away)
 
     def served():
+        c.run(others[0], "vouch")  # this shard still waits for it
         with contextlib.suppress(OSError):
             conn, keys = c.conn(others[0]), list(balances)
             if not isinstance(conn("GET", keys[0]), Error):

@@ -3,7 +3,7 @@
 Every answer is checked, and so is each node's memory against its bound."""
 import hashlib, itertools, os, random, re, threading, time
 
-from dev import REGIONS, Error, cluster, need, until_answered
+from lib.dev import REGIONS, Error, cluster, need, until_answered
 
 SECONDS, PHASE_SECONDS = int(os.environ.get("RUN_SECONDS", "120")), 8
 SIZES, CLIENT_BYTES, BOUND_BYTES = [60, 900, 250, 6000, 120, 20000, 2500], 6 << 20, 384 << 20

@@ -38,7 +38,8 @@ with real(regions=("west", "east"), shards=6, top='kept_log = "16MiB"') as c:
     other = next(n for n in west if n != victim)
     conn, log = c.conn(other), lambda: open(f"{c.dir}/{victim}.log").read()
     conn.sock.settimeout(30)
-    orders = lambda n: conn.load((("SET", f"order:{os.urandom(8).hex()}{users[i % USERS]}", os.urandom(2000).hex()) for i in range(n)), 200)
+    # A copy ends with the balances and then the orders' keys. Those are long, so that it goes on for a while after the balances.
+    orders = lambda n: conn.load((("SET", f"order:{os.urandom(200).hex()}{users[i % USERS]}", os.urandom(2000).hex()) for i in range(n)), 200)
     copies, tables = lambda: len(re.findall(r"replaced the replica's data.*\"shard\":0", log())), lambda: set(glob.glob(c.data(victim) + "/store/00000/[0-9]*.sst"))
     rebuilds = lambda: len(re.findall(r'rebuilding the replica.*"shard":0', log()))
     conn.load(("SET", "balance" + u, 100) for u in users)
@@ -61,13 +62,14 @@ with real(regions=("west", "east"), shards=6, top='kept_log = "16MiB"') as c:
     threading.Thread(target=lambda: c.conn(victim)("HS.ADMIN", "DIGEST"), daemon=True).start()
     while not spoiled and time.monotonic() < deadline and copies() == 1:
         for path in sorted(tables() - seen):
-            time.sleep(0.1)  # until it has been taken in
-            with contextlib.suppress(OSError, ValueError), open(path, "r+b") as f:
-                if b"balance" in (table := f.read()) and not spoiled:
-                    at = 100 if "--first-block" in sys.argv else last_block(table) - 20
+            with contextlib.suppress(OSError, ValueError, IndexError), open(path, "r+b") as f:
+                end = last_block(table := f.read())  # which fails until it is whole
+                seen.add(path)
+                if b"balance" in table and not spoiled:
+                    time.sleep(0.1)  # until it has been taken in
+                    at = 100 if "--first-block" in sys.argv else end - 20
                     os.pwrite(f.fileno(), bytes([table[at] ^ ("--control" not in sys.argv)]), at)
-                    spoiled = path
-            seen.add(path)
+                    spoiled = os.path.exists(path) and path  # unless it has been merged meanwhile
         time.sleep(0.01)
     need(spoiled and copies() == 1, "the trial is void: no copy was staged, or it was too quick")
     c.wait(lambda: copies() == 2, 60)
