@@ -205,6 +205,11 @@ func TestBullMQLosesNoJobWhileARegionDies(t *testing.T) {
 }
 
 func TestABlockedClientOutlastsAMoveAnElectionAndATakeover(t *testing.T) {
+	t.Run("pushed at once", func(t *testing.T) { blockThroughFaults(t, false) })
+	t.Run("pushed once the fault has settled", func(t *testing.T) { blockThroughFaults(t, true) })
+}
+
+func blockThroughFaults(t *testing.T, settles bool) {
 	l := startRegionalLoad(t, "queue")
 	regions := l.cluster.Manifest().Regions
 	layout, slot := redis.NewClusterSlotsCmd(t.Context(), "HS.LAYOUT"), int(partition.Slot([]byte("queue")))
@@ -232,15 +237,23 @@ func TestABlockedClientOutlastsAMoveAnElectionAndATakeover(t *testing.T) {
 		go func() { popped <- worker.BLPop(t.Context(), 0, "queue").Err() }()
 		awaitBlocked("1")
 		must(t, fault())
-		// A pop that meets the fault itself may end in UNKNOWN.
-		l.await("the worker's node can write", func() bool { return neighbour.Del(t.Context(), "{queue}other").Err() == nil })
+		l.await("the worker's node can write", func() bool { return !settles || neighbour.Del(t.Context(), "{queue}other").Err() == nil })
 		id := time.Now().String()
 		l.await("an element is pushed", func() bool {
-			return producer.Do(t.Context(), "hs.do", "queue", "once", id, "run", 3, "rpush", "queue", "job").Err() == nil
+			return producer.Do(t.Context(), "hs.do", "queue", "once", id, "run", 2, "del", "queue", 4, "rpush", "queue", "job", "next").Err() == nil
 		})
 		select {
 		case err := <-popped:
-			must(t, err)
+			// Only a pop that meets the fault itself may end in doubt, and even that takes one element at most.
+			doubtful := !settles && redis.HasErrorPrefix(err, "UNKNOWN")
+			var left []any
+			l.await("the queue is read", func() bool {
+				left, _ = producer.Do(t.Context(), "hs.do", "queue", "read", "strong", "run", 4, "lrange", "queue", 0, -1).Slice()
+				return left != nil
+			})
+			if got := fmt.Sprint(left[1]); err != nil && !doubtful || got != "[[next]]" && (!doubtful || got != "[[job next]]") {
+				t.Fatalf("the pop ended with %v, and left %s", err, got)
+			}
 		case <-time.After(patience):
 			t.Fatal("the worker was not served")
 		}

@@ -177,11 +177,14 @@ func TestDeviceHasBadSectors(t *testing.T) {
 			}
 			w.fault("kill", victim.Name)
 			disks[0].Reboot()
-			findInStore(victim, "") // which fills the cache
-			if disks[0].Spoil(receiptOf(keys[0])[:32])+disks[0].Spoil(receiptOf(keys[0])[600:]) < 2 {
-				t.Fatal("the log and the store do not both have the value")
+			if len(findInStore(victim, receiptOf(keys[0]))) == 0 { // which also fills the cache
+				t.Fatal("the store lacks its value")
 			}
-			disks[0].Spoil(receiptOf(logged[0])[:32])
+			for part, value := range map[string]string{"store": receiptOf(keys[0]), "log": receiptOf(logged[0])} {
+				if disks[0].Spoil(value[:32])+disks[0].Spoil(value[600:]) == 0 { // one end may lie across two blocks
+					t.Fatalf("no block has the %s's value", part)
+				}
+			}
 			if disks[0].Spoil(", of the regions ") == 0 || disks[0].Spoil(", unfinished ") == 0 {
 				t.Fatal("the disk lacks an identity or a founding")
 			}

@@ -256,9 +256,15 @@ func TestASenderThatReadsNothingMeanwhileIsNeverStuck(t *testing.T) {
 		})
 		p := r.dial()
 		p.play(opening + " -> …\nSET large " + strings.Repeat("x", size) + " -> OK")
-		r.connections()[0].deaf.Store(true) // as the patrol would find in the end
 		p.send(slices.Repeat([]string{"GET large"}, 4)...)
-		must(t, <-p.sendAside(bytes.Repeat(resp.AppendCommand(nil, "GET", strings.Repeat("k", 20)), count)))
+		sent := p.sendAside(bytes.Repeat(resp.AppendCommand(nil, "GET", strings.Repeat("k", 20)), count))
+		for began := time.Now(); len(sent) == 0; time.Sleep(10 * time.Millisecond) {
+			if time.Since(began) > 5*time.Minute {
+				t.Fatal("the sender is stuck")
+			}
+			r.outwait(func(c *conn) { c.sightings.stalledFor = 0 }) // as only the host makes this sender stall
+		}
+		must(t, <-sent)
 		for range 4 + count {
 			if reply := p.receive(); reply.Kind == resp.Error && !bytes.HasPrefix(reply.Bytes, []byte(tryAgain)) {
 				t.Fatalf("it was sent %s", reply)
