@@ -22,6 +22,10 @@ The tests that expect no error at all from a real cluster cannot pass if the who
 
 `TestDeviceHasBadSectors` once waited in vain for damage to be found in the log, after its checkpoints had taken 12 s. The log had probably been trimmed past the value by then, while its freed blocks still counted as spoiled. That was not reproduced. The test now also spoils a value that is written just before the kill.
 
+## Values that compress
+
+Since entries are compressed, a value of one repeated letter no longer fills a link or a log. The tests that relied on its size still passed, some of them perhaps for no good reason. Four of them, `verify` and nine scripts now use noise.
+
 ## Wrong guesses
 
 - The disk. Beside three clusters, and other work on the same device, no sync took over 250 ms.

@@ -8,4 +8,6 @@ Their advice comes after that for faults. It is left out while status offers an 
 
 **A wrong guess.** Requests that take too long first had the advice to run `top`. That samples one call in 128, and never showed a user whose ten scripts a second kept a core busy. They now point to `SLOWLOG`, which does.
 
-A wrong clock and a node that lacks a route have no test on real processes.
+**The rest of the runbook.** A model's tests of its last rows found three more faults. Status said nothing of a node that turned connections away. It told an operator to start a node that exits at once, and nothing else. And a send that waited for a key of the wrong type named neither the key nor the remedy. A late feed needed no advice of its own, as its cause, an outage or a full disk, already has some. The tests are `TestTheAdviceEndsTroublesWithFilesClocksAndEvents` and the end of `TestIdleConnectionsLeaveFilesForTheStore`.
+
+No process can have a wall clock of its own, so that test adds an hour to what one node reads. A node that lacks a route has no test on real processes.

@@ -27,6 +27,8 @@ type clocks struct {
 	started time.Time
 	// slewed is Go's monotonic clock, and raw the machine's own. Both count from started.
 	slewed, raw func() time.Duration
+	// wallError is a config.Process's ClockError.
+	wallError func() time.Duration
 
 	slew   atomic.Pointer[slewCheck]
 	asleep atomic.Pointer[sleepCheck]
@@ -56,6 +58,9 @@ func (c *clocks) Now() time.Duration { return c.unslew(c.slewed()) }
 func (c *clocks) Clocks() clock.Readings {
 	t := time.Now() // which reads the wall clock, and then the monotonic one
 	wall, slewed, asleep := time.Duration(t.UnixNano()), t.Sub(c.started), c.asleep.Load()
+	if c.wallError != nil {
+		wall += c.wallError()
+	}
 	if slewed >= asleep.at+sleepCheckInterval || (wall-slewed-asleep.wallAhead).Abs() >= wallShift {
 		asleep = &sleepCheck{at: slewed, wallAhead: wall - slewed, total: max(asleep.total, timeAsleep())}
 		c.asleep.Store(asleep)

@@ -2,6 +2,11 @@ package cluster
 
 import (
 	"context"
+	"crypto/ed25519"
+	cryptorand "crypto/rand"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/pem"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -19,6 +24,8 @@ import (
 
 	"github.com/homestead-db/homestead/internal/lab/dev"
 	"github.com/homestead-db/homestead/internal/lab/dev/devtest"
+	"github.com/homestead-db/homestead/internal/lab/noise"
+	"github.com/homestead-db/homestead/internal/sys/atomicfile"
 )
 
 // briefStatus returns what homestead status prints, which must always fit on a screen.
@@ -45,6 +52,17 @@ func (w world) awaitAdvice(pattern string) (last string) {
 		return nil
 	})
 	return last
+}
+
+// awaitNoAdvice waits for a whole status that lacks some text.
+func (w world) awaitNoAdvice(part string) {
+	w.Helper()
+	w.eventually("the end of "+part, func() error {
+		if text := w.briefStatus(); strings.Contains(text, part) || strings.Count(text, " 3/3") < len(w.cluster.Regions) {
+			return fmt.Errorf("the status is:\n%s", text)
+		}
+		return nil
+	})
 }
 
 // paste runs a line in a shell that has the program on its path.
@@ -149,7 +167,7 @@ func TestStatusAdvisesOnTroublesThatLeaveNodesReady(t *testing.T) {
 	w.awaitAdvice(`too little CPU time.*Give [^\n]*(eu-west-3|all|more)[^\n]* more CPU time`)
 	raiseQuota()
 
-	hot, large := newKey(usWest), noiseOf("large", 1<<20)
+	hot, large := newKey(usWest), noise.Of("large", 1<<20)
 	split := w.keep(16, func() { w.do(usWest, "EVAL", "while true do end", 1, hot) })
 	w.awaitAdvice(`refused, as some take too long.*SLOWLOG GET`)
 	w.awaitText(hot, func() string { return fmt.Sprint(w.do(usWest, "SLOWLOG", "GET", 128).Val()) })
@@ -191,6 +209,104 @@ func TestStatusAdvisesOnTroublesThatLeaveNodesReady(t *testing.T) {
 	w.awaitAdvice("The backup has failed on .*Remove the cause")
 	w.must(os.Remove(obstacle))
 	w.awaitAdvice("The backup has every write")
+	w.awaitNoAdvice("The backup has failed")
+}
+
+func TestTheAdviceEndsTroublesWithFilesClocksAndEvents(t *testing.T) {
+	w := startOnBadDisks(t, holding(100*smallDisk), dev.Options{Shards: 2})
+
+	w.run("a node that exits", func(w world) {
+		const name = "us-west-2"
+		file := w.process(name).Config
+		w.fault("kill", name)
+		w.must(os.Rename(file, file+".away"))
+		start := w.awaitAdvice(`TO DO: Start ` + name + `[^\n]*the end of its log says why:\n    ([^\n]*)`)
+		_ = w.paste(start)
+		w.awaitExit(name)
+		w.awaitText(file+": no such file", func() string { return w.logOf(name) })
+		w.must(os.Rename(file+".away", file))
+		w.setDisk(name, hourAhead)
+		w.must(w.paste(start))
+		w.awaitNoAdvice("unreachable")
+	})
+
+	w.run("a wrong clock", func(w world) {
+		name := w.awaitAdvice(`its clock is 1h0m\ds ahead.*Set the clocks of (us-west-2),`)
+		w.must(os.Remove(conditionFile(w.cluster.Nodes[0].Dir, name)))
+		w.awaitNoAdvice("clock")
+	})
+
+	w.run("a late send", func(w world) {
+		w.surely(usWest, "SET", "homestead:send-errors", "no stream")
+		w.surely(usWest, "HS.DO", "{ann}", "ONCE", 1, "RUN", 5, "HS.SEND", "LSET", "{bob}", 0, "x")
+		w.surely(usWest, "DEL", w.awaitAdvice(`Sends waiting: [^\n]* (\S*): WRONGTYPE.*Delete the key that the sends wait for`))
+		w.awaitText("[1]", func() string {
+			return w.strongly(usWest, "homestead:send-errors", []any{"XLEN", "homestead:send-errors"})
+		})
+		w.awaitNoAdvice("Sends waiting")
+	})
+
+	w.run("a late feed", func(w world) {
+		w.surely(usWest, "SET", "cart", 1)
+		w.surely(usWest, "HS.FEED", "CREATE", "carts", "MATCH", "cart", "STREAMS", 1)
+		w.setDisk("all", overdrawn)
+		w.eventually("the disks to be full", func() error {
+			if err := w.do(usWest, "SET", "{carts:0}other", rand.Int()).Err(); !hasCode(err, "DISKFULL") {
+				return fmt.Errorf("a write gives %v", err)
+			}
+			return nil
+		})
+		w.surely(usWest, "DEL", "cart")
+		w.awaitAdvice(`The feeds are [^\n]* behind.*\nTO DO: Enlarge the disks`)
+		w.setDisk("all", holding(100*smallDisk))
+		w.awaitReady()
+		w.awaitText("kettle", func() string { // full disks keep no log, so there may be a gap first
+			w.surely(usWest, "SET", "cart", "kettle")
+			return w.strongly(usWest, "{carts:0}", []any{"XREVRANGE", "feed:{carts:0}", "+", "-", "COUNT", 1})
+		})
+		w.awaitNoAdvice("The feeds are")
+	})
+
+	w.run("a certificate that expires", func(w world) {
+		dir := t.TempDir()
+		issue := w.newAuthority(dir)
+		issue(24 * time.Hour)
+		w.restartOn(func() {
+			for _, n := range w.cluster.Nodes {
+				text, err := os.ReadFile(n.Config)
+				w.must(err)
+				text = fmt.Appendf(text, "\n[peer_tls]\nca_file = %q\ncert_file = %q\nkey_file = %[2]q\n", filepath.Join(dir, "ca"), filepath.Join(dir, n.Name))
+				w.must(os.WriteFile(n.Config, text, 0o600))
+			}
+		})
+		w.awaitReady()
+		w.awaitAdvice(`its certificate for peers expires at.*Renew the certificates of`)
+		issue(365 * 24 * time.Hour)
+		w.awaitNoAdvice("certificate")
+	})
+}
+
+// newAuthority puts one in a folder as "ca". Its function puts a certificate and its key there, under each node's name.
+func (w world) newAuthority(dir string) (issue func(life time.Duration)) {
+	public, private, err := ed25519.GenerateKey(nil)
+	w.must(err)
+	key, err := x509.MarshalPKCS8PrivateKey(private)
+	w.must(err)
+	authority := &x509.Certificate{
+		Subject: pkix.Name{CommonName: "ca"}, NotAfter: time.Now().AddDate(9, 0, 0), IsCA: true, BasicConstraintsValid: true, KeyUsage: x509.KeyUsageCertSign,
+	}
+	save := func(c *x509.Certificate) {
+		signed, err := x509.CreateCertificate(cryptorand.Reader, c, authority, public, private)
+		w.must(err)
+		text := append(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: signed}), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key})...)
+		w.must(atomicfile.Write(filepath.Join(dir, c.Subject.CommonName), text, 0o600))
+	}
+	save(authority)
+	return func(life time.Duration) {
+		for _, n := range w.cluster.Nodes {
+			save(&x509.Certificate{Subject: pkix.Name{CommonName: n.Name}, DNSNames: []string{"peer.homestead"}, NotAfter: time.Now().Add(life)})
+		}
+	}
 }
 
 func TestTheAdviceEndsDamageInEveryReplica(t *testing.T) {

@@ -22,6 +22,7 @@ import (
 	"github.com/homestead-db/homestead/internal/lab/dev"
 	"github.com/homestead-db/homestead/internal/node"
 	"github.com/homestead-db/homestead/internal/node/config"
+	"github.com/homestead-db/homestead/internal/storage/headroom"
 	"github.com/homestead-db/homestead/internal/sys/atomicfile"
 )
 
@@ -41,6 +42,10 @@ const (
 	// unplugged, that and a random part of the rest go to the node's folder.
 	volatile  condition = "volatile"
 	unplugged condition = "unplugged"
+	// An overdrawn disk always has a little less room than its reserve.
+	overdrawn condition = "overdrawn"
+	// This one is for the machine's clock, and must hold when its node starts.
+	hourAhead condition = "hour-ahead"
 )
 
 const holdingFormat = "holding %d bytes"
@@ -172,6 +177,9 @@ func runOnBadDisk(configPath string) error {
 		}
 	}
 	p.FS = sizedFS{opaqueFS{errorfs.Wrap(fs, errorfs.InjectorFunc(disk.before))}, disk}
+	if disk.condition() == hourAhead {
+		p.ClockError = func() time.Duration { return map[condition]time.Duration{hourAhead: time.Hour}[disk.condition()] }
+	}
 	if _, sized := disk.room(); !sized {
 		p.MemoryBytes = scantMemory
 	}
@@ -198,7 +206,9 @@ func (d *badDisk) condition() condition {
 // room returns the use of a disk that has a size, as of the last few milliseconds.
 func (d *badDisk) room() (usage vfs.DiskUsage, sized bool) {
 	var size int64
-	if _, err := fmt.Sscanf(string(d.condition()), holdingFormat, &size); err != nil {
+	if d.condition() == overdrawn {
+		return vfs.DiskUsage{AvailBytes: headroom.CriticalBytes + 16<<20, TotalBytes: 1 << 30}, true
+	} else if _, err := fmt.Sscanf(string(d.condition()), holdingFormat, &size); err != nil {
 		return usage, false
 	}
 	d.mu.Lock()

@@ -3,11 +3,12 @@ package cluster
 import (
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/redis/go-redis/v9"
+
+	"github.com/homestead-db/homestead/internal/lab/noise"
 )
 
 // A batch gives each of some users a list of numbers, with a costly command in each transaction.
@@ -69,7 +70,7 @@ func TestBatchesAreFinishedWhateverTheyCost(t *testing.T) {
 		batch{[]string{tag}, 600, func(tag string, _ int) []any { return words("SINTERCARD 2 members@ members@", tag) }}.expectFinished(w)
 	})
 
-	tags, value := newKeys(usWest)[:6], strings.Repeat("x", 50_000)
+	tags, value := newKeys(usWest)[:6], noise.Of("value", 50_000)
 	for _, tag := range tags {
 		w.answer(usWest, "SET", "value"+tag, value)
 	}

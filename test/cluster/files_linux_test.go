@@ -5,6 +5,7 @@ import (
 	"net"
 	"os"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -15,12 +16,19 @@ func TestIdleConnectionsLeaveFilesForTheStore(t *testing.T) {
 	const limit, spare = 512, 128
 	w := start(t)
 	node, peer := w.process(w.cluster.NodesOf(usWest)[0].Name), w.cluster.NodesOf(usWest)[1].Name
+	var leaked []net.Conn
+	closeIdle := func() {
+		for _, conn := range leaked {
+			_ = conn.Close()
+		}
+	}
+	defer closeIdle()
 	leak := func() {
 		for _, address := range []string{node.Addr, node.Peer, node.HTTP} {
 			for range limit + 50 {
 				conn, err := net.Dial("tcp", address)
 				w.must(err)
-				t.Cleanup(func() { _ = conn.Close() })
+				leaked = append(leaked, conn)
 			}
 		}
 	}
@@ -50,4 +58,15 @@ func TestIdleConnectionsLeaveFilesForTheStore(t *testing.T) {
 	w.fault("start", peer)
 	w.incrementAll(peer, newKeys(usWest)...)
 	w.awaitStatus("an operator to see a healthy cluster", func(c status.Cluster) bool { return c.Healthy })
+
+	client := w.connect(node.Addr)
+	stop := w.keep(1, func() {
+		client.Ping(t.Context())
+		time.Sleep(100 * time.Millisecond)
+	})
+	w.awaitAdvice(node.Name + `: [^\n]*too many connections.*Close idle connections`)
+	stop()
+	closeIdle()
+	w.eventually("a new client to be served", func() error { return client.Ping(t.Context()).Err() })
+	w.awaitNoAdvice("too many connections")
 }

@@ -3,11 +3,13 @@ package cluster
 import (
 	"strings"
 	"testing"
+
+	"github.com/homestead-db/homestead/internal/lab/noise"
 )
 
 func TestALargeWriteIsRefusedOnlyWhileItsLinksAreNarrow(t *testing.T) {
 	w := start(t)
-	key, photo := newKey(usWest), strings.Repeat("p", 8<<20)
+	key, photo := newKey(usWest), noise.Of("photo", 8<<20)
 	w.underLoad(func() {
 		for _, region := range w.othersThan(usWest) {
 			w.fault("cap", usWest, region, "2MB")

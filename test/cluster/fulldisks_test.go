@@ -1,10 +1,8 @@
 package cluster
 
 import (
-	"crypto/sha256"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -12,19 +10,14 @@ import (
 
 	"github.com/homestead-db/homestead/client"
 	"github.com/homestead-db/homestead/internal/lab/dev"
+	"github.com/homestead-db/homestead/internal/lab/noise"
 )
 
 // smallDisk has the reserve of 256 MiB, and room for a little data and its log.
 const smallDisk = 336 << 20
 
 // orderOf does not compress, or only the log would fill a disk, and only until it was trimmed.
-func orderOf(key string) string { return noiseOf(key, 4096) }
-
-func noiseOf(key string, bytes int) string {
-	noise := make([]byte, bytes)
-	_, _ = rand.NewChaCha8(sha256.Sum256([]byte(key))).Read(noise)
-	return string(noise)
-}
+func orderOf(key string) string { return noise.Of(key, 4096) }
 
 // fillDisks stores orders through every region, until all refuse them for lack of room.
 // How long that takes depends on the machine, so only a thousand at a time are waited for.
@@ -185,7 +178,7 @@ func TestARegionWithSmallDisksStepsAsideUntilTheDataFits(t *testing.T) {
 	var stored []string
 	w.eventually("the region to step aside", func() error {
 		keys := slices.Concat(newKeys(usWest), newKeys(usWest), newKeys(usWest), newKeys(usWest))
-		err := w.pipeline(usWest, keys, func(key string) []any { return []any{"SET", key, strings.Repeat(orderOf(key), 4)} }).err
+		err := w.pipeline(usWest, keys, func(key string) []any { return []any{"SET", key, noise.Of(key, 16<<10)} }).err
 		if hasCode(err, "DISKFULL") {
 			t.Fatal(err)
 		}
@@ -209,7 +202,7 @@ func TestOneSmallDiskCatchesUpOnceTheDataFits(t *testing.T) {
 	for len(stored)*valueBytes < room {
 		keys := newKeys(usWest)
 		w.eventually("writes", func() error {
-			return w.pipeline(usWest, keys, func(key string) []any { return []any{"SET", key, noiseOf(key, valueBytes)} }).err
+			return w.pipeline(usWest, keys, func(key string) []any { return []any{"SET", key, noise.Of(key, valueBytes)} }).err
 		})
 		stored = append(stored, keys...)
 	}
@@ -253,8 +246,7 @@ func TestANodeWithoutRoomIsNotGivenADeadNodesData(t *testing.T) {
 // A region that has stepped aside logs next to nothing, so its old segments never grow older.
 func TestALogThatNobodyNeedsKeepsNoRegionAside(t *testing.T) {
 	w := startOnBadDisks(t, holding(100*smallDisk), dev.Options{Shards: 2})
-	key, value := newKeys(usWest)[:1], make([]byte, 200<<10)
-	_, _ = rand.NewChaCha8([32]byte{}).Read(value)
+	key, value := newKeys(usWest)[:1], noise.Of("", 200<<10)
 	for range 12 { // of 12 MB each
 		w.eventually("a value to be overwritten", func() error {
 			return w.pipeline(usWest, slices.Repeat(key, 60), func(key string) []any { return []any{"SET", key, value} }).err

@@ -2,10 +2,13 @@ package cluster
 
 import (
 	"bytes"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"github.com/homestead-db/homestead/internal/lab/noise"
 )
 
 // A leader reads an old entry back for a member that was down.
@@ -22,8 +25,8 @@ func TestANodeThatMeetsDamageInItsLogStaysUp(t *testing.T) {
 		w.eventually("a write", func() error { return w.do(leader, "SET", key, value).Err() })
 	}
 	write(marker)
-	for range 40 { // which leaves it only on the disk
-		write(strings.Repeat("x", 100_000))
+	for i := range 40 { // which leaves it only on the disk
+		write(noise.Of(fmt.Sprint(i), 100_000))
 	}
 
 	// Whichever of the two comes to lead.

@@ -12,6 +12,7 @@ import (
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/core/lane"
 	"github.com/homestead-db/homestead/internal/lab/history"
+	"github.com/homestead-db/homestead/internal/lab/noise"
 	"github.com/homestead-db/homestead/internal/redis/command"
 	"github.com/homestead-db/homestead/internal/redis/resp"
 )
@@ -136,7 +137,7 @@ func (w *world) callFor(r *request) *call.Call {
 		run(append([]string{"EXISTS"}, slices.Repeat([]string{guard}, 200)...)...)
 	}
 	if key := "b{" + r.Partition + "}"; r.ballast > 0 && r.Kind == history.Write {
-		run("SET", key, ballastOf(key, r.ballast))
+		run("SET", key, noise.Of(key, r.ballast))
 	} else if r.ballast > 0 {
 		run("GET", key)
 	}

@@ -4,11 +4,11 @@ import (
 	"context"
 	"fmt"
 	"strconv"
-	"strings"
 	"sync"
 	"time"
 
 	"github.com/homestead-db/homestead/internal/lab/history"
+	"github.com/homestead-db/homestead/internal/lab/noise"
 )
 
 // A habit is what a client based in a region does over and over. Each is shaped to
@@ -136,7 +136,7 @@ func (c *client) writeBehindBallast(ctx context.Context, region string) {
 	key := "ballast:{" + partition + "}"
 	line, err := c.line(e)
 	for i := 0; i < batches && err == nil && ctx.Err() == nil; i++ {
-		_, err = line.call(replyTimeout, "SET", key, strings.Repeat(strconv.Itoa(i%10), batchBytes))
+		_, err = line.call(replyTimeout, "SET", key, noise.Of(strconv.Itoa(i), batchBytes))
 	}
 	_, _ = c.target.call(e, "DEL", key)
 	c.close() // a reply may still be on its way

@@ -48,6 +48,8 @@ type Process struct {
 	LinksFile string
 	// FS holds the log and the store. Only tests set it, to give a node a bad disk.
 	FS vfs.FS
+	// ClockError, unless nil, is added to the wall clock. Only tests set it.
+	ClockError func() time.Duration
 	// SyncDelay, unless nil, holds back the syncs of a dev cluster's logs.
 	SyncDelay func() time.Duration
 }

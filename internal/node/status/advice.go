@@ -67,14 +67,15 @@ func (c Cluster) advice(flags []string) []string {
 			}
 		}
 	}
-	if len(c.waitingFor(Unfounded)) > 0 && len(c.waitingFor(Unrecorded)) == 0 {
+	if len(c.waitingFor(Unfounded)) > 0 && len(c.waitingFor(Unrecorded, Misplaced)) == 0 {
 		a.add(safe, "If the cluster is not new, stop the nodes, and start them on their own folders")
 		a.add(unlessTrue, "If it is new", a.order("", "found"))
 	}
 	a.about(c.waitingFor("a sound copy in place"), "Let %s fetch sound data from other replicas. If none has any, put back a sound folder, or restore a backup")
 	a.mendGateways()
 	unexplained := len(a.steps) == 0 && !c.Healthy && len(c.namesOf(func(n NodeHealth) bool { return n.Reload != "" })) == 0
-	if a.heedWarnings(); unexplained {
+	a.heedWarnings()
+	if a.heedEvents(); unexplained {
 		a.add(safe, "No order applies. Unless a line above says what to do, wait, and ask again")
 	}
 	if c.FinishUpgradeAt != "" { // which cannot be undone, and so is never the first answer to a fault
@@ -94,9 +95,9 @@ func (a *adviser) about(nodes []string, format string, commands ...string) {
 func (a *adviser) mendMachines() {
 	stopped, silent := a.namesOf(NodeHealth.stopped), a.namesOf(func(n NodeHealth) bool { return n.Unreachable != "" && !n.stopped() })
 	if a.DevDir == "" {
-		a.about(stopped, "Start %s again, on the same data, which loses nothing. Under systemd, run this on each host", "systemctl start homestead")
+		a.about(stopped, "Start %s again, on the same data, which loses nothing. If a node exits, the end of its log says why. Under systemd, run this on each host", "systemctl start homestead")
 	} else {
-		a.about(stopped, "Start %s again, which loses nothing", a.fault("start", stopped...)...)
+		a.about(stopped, "Start %s again, which loses nothing. If a node exits, the end of its log says why", a.fault("start", stopped...)...)
 	}
 	a.about(silent, "Bring back %s, whose machines may be down, frozen or cut off from this one", a.fault("resume", silent...)...)
 	for _, r := range a.Regions {

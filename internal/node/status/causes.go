@@ -120,7 +120,7 @@ func (c Cluster) clusterTroubles() (lines []string) {
 	}
 	if empty := len(c.waitingFor(Unfounded)); empty > 0 {
 		awaited := Unfounded
-		if len(c.waitingFor(Unrecorded)) > 0 {
+		if len(c.waitingFor(Unrecorded, Misplaced)) > 0 {
 			awaited = "the founding of those that have data"
 		}
 		lines = append(lines, fmt.Sprintf("%d of the nodes have empty folders, and are waiting for %s", empty, awaited))

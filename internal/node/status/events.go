@@ -2,6 +2,7 @@ package status
 
 import (
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/homestead-db/homestead/internal/core/outbox"
@@ -31,4 +32,11 @@ func eventLines(s outbox.Status) (lines []string) {
 	add(s.LagSeconds > outbox.LateSeconds, s.FeedTrouble, "The feeds are %v behind", age(s.LagSeconds))
 	add(s.Gaps > 0, "", "The feeds have lost changes, so their readers have been given an error")
 	return lines
+}
+
+// heedEvents is for the one cause of late events that no other line shows. Any other is an outage, a full disk or overload.
+func (a *adviser) heedEvents() {
+	if strings.Contains(a.Events.SendTrouble, ": WRONGTYPE ") {
+		a.add(safe, "Delete the key that the sends wait for, as its name belongs to the stream of failed sends")
+	}
 }

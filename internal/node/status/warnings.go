@@ -38,6 +38,10 @@ var shortages = []shortage{
 		[]string{"processors", "shard", "connection", "lane", "overload"}, "more come than can be served",
 		"Shed load, or add nodes. To see whether a few users cause it", true,
 	},
+	{
+		[]string{"clients"}, "there are too many connections",
+		"Close idle connections, or make clients' pools smaller. If INFO clients shows a maxclients under 20000, raise the limit on open files", false,
+	},
 	{[]string{"expensive"}, "some take too long", "Split up the requests that SLOWLOG GET shows on the nodes that refuse", false},
 	{[]string{"memory", "buffers"}, "memory is short", "Send smaller pipelines, or raise the nodes' `memory`", false},
 	{[]string{"disk"}, "disks cannot be read fast enough", "Add memory or faster disks", false},

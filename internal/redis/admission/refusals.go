@@ -61,6 +61,8 @@ var refusalLimits = [...]struct {
 type Refusals struct {
 	byLimit [len(refusalLimits)]atomic.Uint64
 	lastAt  [len(refusalLimits)]atomic.Int64 // in Unix seconds
+	// turnedAwayAt is lastAt for whole connections.
+	turnedAwayAt atomic.Int64
 }
 
 // Add counts one by its cause.
@@ -83,13 +85,23 @@ func (r *Refusals) Counts() map[string]uint64 {
 	return counts
 }
 
-// LimitsMet names those that have refused a request in the last few seconds.
+// ClientsLimit is the name of the limit on connections.
+const ClientsLimit = "clients"
+
+// TurnAway notes that a connection has met that.
+func (r *Refusals) TurnAway() { r.turnedAwayAt.Store(time.Now().Unix()) }
+
+// LimitsMet names those that have refused a request or a connection in the last few seconds.
 func (r *Refusals) LimitsMet() (names []string) {
 	const seconds = 5
-	for i, limit := range refusalLimits {
-		if age := time.Now().Unix() - r.lastAt[i].Load(); age >= 0 && age <= seconds {
-			names = append(names, limit.name)
+	note := func(name string, at *atomic.Int64) {
+		if age := time.Now().Unix() - at.Load(); age >= 0 && age <= seconds {
+			names = append(names, name)
 		}
 	}
+	for i, limit := range refusalLimits {
+		note(limit.name, &r.lastAt[i])
+	}
+	note(ClientsLimit, &r.turnedAwayAt)
 	return slices.Compact(names)
 }

@@ -42,7 +42,7 @@ func (s *Server) admit(accepted net.Conn, resumedAt time.Duration, bySlot bool) 
 		return
 	}
 	if s.seated >= s.seats() && len(s.conns)-s.seated >= s.limits.files().Overflow() {
-		s.rejected.Add(1)
+		s.noteRejected()
 		_, _ = accepted.Write(resp.AppendError(nil, s.fullMessage())) // a new socket has room
 		_ = accepted.Close()
 		return
@@ -109,7 +109,13 @@ func (c *conn) mayRunFromLobby(args [][]byte) bool {
 // turnAway ends a connection for want of room.
 func (c *conn) turnAway() {
 	if c.end(farewell{c.server.fullMessage(), briefLinger}) {
-		c.server.rejected.Add(1)
+		c.server.noteRejected()
+	}
+}
+
+func (s *Server) noteRejected() {
+	if s.rejected.Add(1); s.options.Closed == "" {
+		s.Refusals.TurnAway()
 	}
 }
 

@@ -9,7 +9,7 @@ with cluster("--port", "0", "--memory", "256MiB") as c:
     c.await_ready()
     addr = c.nodes("us-west")[0]["addr"]
     first = redis.Connection("127.0.0.1", int(addr.split(":")[1]), socket_timeout=5)
-    batch = [words for _ in range(300) for words in [("SET", k, "x" * 1000) for k in keys] + [("SCAN", 0)]]  # whose SCANs keep the rest waiting
+    batch = [words for _ in range(300) for words in [("SET", k, noise(1000)) for k in keys] + [("SCAN", 0)]]  # whose SCANs keep the rest waiting
     first.send_packed_command(first.pack_commands(batch))
     for _ in range(2000):
         first.read_response()

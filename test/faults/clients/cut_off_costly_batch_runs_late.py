@@ -11,7 +11,7 @@ with cluster("--port", "0", "--memory", "128MiB", "--shards", "4") as c:
     c.await_ready()
     addr = c.nodes("us-west")[0]["addr"]
     second = Conn(addr)
-    second.load([("SET", "page{us-west/shop}", "x" * size)])
+    second.load([("SET", "page{us-west/shop}", noise(size))])
     time.sleep(3)
     first = redis.Connection("127.0.0.1", int(addr.split(":")[1]), socket_timeout=5)
     batch = [words for k in keys for words in [("SET", k, "paid"), ("COPY", "page{us-west/shop}", "old{us-west/shop}", "REPLACE")]]

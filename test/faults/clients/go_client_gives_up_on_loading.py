@@ -35,7 +35,7 @@ with cluster("--port", "0", "--memory", "256MiB") as c, contextlib.ExitStack() a
         os.rmdir(third()["dir"] + "/lost+found")
         c.fault("start", "us-west-3")
         c.await_ready()
-        c.conn("us-west").load(("SET", f"order:{{us-west/v{n % 500}}}:{n}", "x" * 300) for n in range(100_000))
+        c.conn("us-west").load(("SET", f"order:{{us-west/v{n % 500}}}:{n}", noise(300)) for n in range(100_000))
         c.fault("kill", "us-west-3")
         disk.reboot()  # which empties the page cache
         disk.slow(0.1)

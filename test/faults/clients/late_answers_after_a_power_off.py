@@ -22,7 +22,7 @@ with real(regions=("west", "east", "eu", "north")) as c:
         return slowest
 
     for turn in range(3):
-        c.conn("west-1").load(("SET", f"k{turn}:{{west/u{i}}}", "x" * 200) for i in range(60_000))
+        c.conn("west-1").load(("SET", f"k{turn}:{{west/u{i}}}", noise(200)) for i in range(60_000))
         c.power_off(*c.names(), sig=signal.SIGKILL)
         cores = os.sched_getaffinity(0)
         os.sched_setaffinity(0, cores if "--control" in sys.argv else {min(cores)})

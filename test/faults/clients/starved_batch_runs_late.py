@@ -59,7 +59,7 @@ def server():
 
 with server() as port, concurrent.futures.ThreadPoolExecutor(32) as pool:
     jobs = range(0 if "--control" in sys.argv else int(JOBS))
-    Conn(f"127.0.0.1:{port}").load((("SET", key("document", j, u), "x" * 100_000) for j in jobs for u in range(DOCUMENTS)), 5)
+    Conn(f"127.0.0.1:{port}").load((("SET", key("document", j, u), noise(100_000)) for j in jobs for u in range(DOCUMENTS)), 5)
     for turn in range(ROUNDS):
         running, shipments = [pool.submit(back_up, port, j) for j in jobs], {}
         for batch in range(3 * turn, 3 * turn + 3):

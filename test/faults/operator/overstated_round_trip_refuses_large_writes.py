@@ -11,7 +11,7 @@ with real(shards=2) as c:
     c.start(*c.names())
     need(c.healthy("west-1"), "the cluster did not start")
     time.sleep(10)
-    replies = [c.conn("west-1")("SET", "big:{west/u1}", "x" * 300_000) for _ in range(8)]
+    replies = [c.conn("west-1")("SET", "big:{west/u1}", noise(300_000)) for _ in range(8)]
     figure = f"{replies.count('OK')} of 8 large writes pass ({replies[-1][:70]})"
     need("OK" in replies, figure)
     print(figure)

@@ -13,7 +13,7 @@ with real(regions=("west", "east"), shards=1) as c:
     peak = lambda: int(re.search(r"VmHWM:\s+(\d+)", open(f"/proc/{c.procs[leader].pid}/status").read())[1]) >> 10
     conn = c.conn(leader)
     for key in USERS:
-        until_answered(lambda: conn("SET", key, "x" * BYTES), 20, "no document")
+        until_answered(lambda: conn("SET", key, noise(BYTES)), 20, "no document")
     for key in USERS:
         until_answered(lambda: take(conn, key), 20, "no first request")
     conn.load(("SET", "other:{west/z}", os.urandom(10000).hex()) for _ in range(3000))  # which brings a checkpoint on
