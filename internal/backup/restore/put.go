@@ -126,7 +126,7 @@ func (j *job) repeatErasures(ctx context.Context, shard topology.Shard) error {
 
 // erasedUser returns one whose steps fail once the cluster has an erasure too.
 func erasedUser(name []byte, atMillis int64) *user {
-	return &user{name, command.Load{ErasedAt: atMillis - 1}}
+	return &user{name: name, Load: command.Load{ErasedAt: atMillis - 1}}
 }
 
 // erase deletes the keys first. The tombstone says that all is done, should this run be interrupted too.
@@ -137,7 +137,7 @@ func (j *job) erase(ctx context.Context, u *user) error {
 		} else if err != nil {
 			return fmt.Errorf("erasing %.64q: %w", u.name, err)
 		} else if left == 0 {
-			return do(ctx, j.near, "HS.ERASE", u.name).Err()
+			return unlessErased(do(ctx, j.near, load.Atomically(u.name, nil, u.step(0, command.LoadPut, nil), load.Command{"HS.ERASE", u.name})...))
 		}
 	}
 }

@@ -79,6 +79,7 @@ type job struct {
 	moment  *archive.Moment
 	cluster *pull.Cluster
 	fences  bool
+	lease   *lease
 	near    *load.Server
 	homes   map[string]*load.Server // by region
 	// nowMillis is the cluster's date as the job began.

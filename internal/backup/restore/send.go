@@ -21,14 +21,19 @@ const pieceBytes, pieceWrites = command.LoadedPieceBytes, 1000
 type user struct {
 	name []byte
 	command.Load
+	lease *lease // nil unless its steps have a deadline
 }
 
 func (j *job) userOf(p *archive.Partition) *user {
-	return &user{p.Name, command.Loadable(p.Effects, j.Pattern, j.nowMillis)}
+	return &user{p.Name, command.Loadable(p.Effects, j.Pattern, j.nowMillis), j.lease}
 }
 
 func (u *user) step(nonce uint64, step string, data []byte) load.Command {
-	return load.Command{"HS.LOAD", u.name, nonce, u.ErasedAt, step, data}
+	words := load.Command{"HS.LOAD", u.name, nonce, u.ErasedAt, step, data}
+	if u.lease != nil {
+		words = append(words, u.lease)
+	}
+	return words
 }
 
 // A piece is the effects of one HS.LOAD.

@@ -134,7 +134,7 @@ func (j *job) restoreWhole(ctx context.Context, a *archive.Archive) error {
 		return err
 	}
 	var left int
-	err = j.signedIn(ctx, p, func() error {
+	err = j.signedIn(ctx, p, func(ctx context.Context) error {
 		err := j.pass(ctx, "restoring", undone(j.Shards, note), func(ctx context.Context, shard topology.Shard) error {
 			return j.fill(ctx, shard, p.nonce)
 		})
@@ -149,31 +149,30 @@ func (j *job) restoreWhole(ctx context.Context, a *archive.Archive) error {
 	if err == nil {
 		note, err = j.readNote(ctx)
 	}
-	if err != nil {
+	if errors.Is(err, errRevoked) {
+		return err
+	} else if err != nil {
 		return fmt.Errorf("%w; the same command goes on from here", err)
 	} else if left > 0 && note[planField] != "" { // or else another machine has found it finished
 		j.result.Unfinished = left
 		return nil
 	}
-	for field, run := range note {
-		if strings.HasPrefix(field, runField) && !j.OthersStopped {
-			return fmt.Errorf("every shard is restored, but another run (%.200q) has not ended, and could overwrite what clients write; "+
-				"let it end, or make sure that it is stopped and add --others-stopped", run)
-		}
+	if err := j.endOthers(ctx, note); err != nil {
+		return err
 	}
 	return do(ctx, j.near, "DEL", NoteKey).Err()
 }
 
 // signedIn has the note name this run while it writes. One that is silent may only be paused, so no other finishes meanwhile.
-func (j *job) signedIn(ctx context.Context, p plan, write func() error) error {
+func (j *job) signedIn(ctx context.Context, p plan, write func(context.Context) error) error {
 	host, _ := os.Hostname()
-	field := fmt.Sprint(runField, rand.Uint64())
+	field, entry := fmt.Sprint(runField, rand.Uint64()), fmt.Sprintf("process %d on %s", os.Getpid(), host)
 	err := do(ctx, j.near, load.Atomically([]byte(NoteKey), nil, load.Command{"HS.REQUIRE", NoteKey, "FIELD", planField, "IS", p.String()},
-		load.Command{"HSET", NoteKey, field, fmt.Sprintf("process %d on %s", os.Getpid(), host)})...).Err()
+		load.Command{"HSETNX", NoteKey, field, entry})...).Err()
 	if redis.HasErrorPrefix(err, "ABORTED") { // another machine has finished it all
 		return nil
 	} else if err == nil {
-		err = write()
+		err = j.leased(ctx, field, entry, write)
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), signOutTime)
 	defer cancel()
@@ -191,8 +190,10 @@ func undone(shards []topology.Shard, note map[string]string) []topology.Shard {
 func (j *job) begin(ctx context.Context, shard topology.Shard) (reading string, done int, resumes bool, err error) {
 	field, reading := fieldOf(shard), j.moment.Reading(shard)
 	results, err := load.Results(do(ctx, j.near, load.Atomically([]byte(NoteKey), nil,
-		load.Command{"HSETNX", NoteKey, field, "0 " + reading}, load.Command{"HGET", NoteKey, field}, load.Command{"HGET", NoteKey, planField})...), 3)
-	if err != nil || results[1] == shardDone || results[2] == nil { // without a plan, another machine has finished it all
+		load.Command{"HSETNX", NoteKey, field, "0 " + reading}, load.Command{"HGET", NoteKey, field}, load.Command{"HS.REQUIRE", NoteKey, "FIELD", planField, "EXISTS"})...), 3)
+	if redis.HasErrorPrefix(err, "ABORTED") { // another machine has finished it all
+		return "", 0, false, nil
+	} else if err != nil || results[1] == shardDone {
 		return "", 0, false, err
 	}
 	count, reading, _ := strings.Cut(fmt.Sprint(results[1]), " ")
@@ -221,10 +222,10 @@ func (j *job) fill(ctx context.Context, shard topology.Shard, nonce uint64) erro
 			return err
 		}
 		notedAt = time.Now()
-		return do(ctx, j.near, "HSET", NoteKey, fieldOf(shard), fmt.Sprint(visited, " ", reading)).Err()
+		return j.note(ctx, fieldOf(shard), fmt.Sprint(visited, " ", reading))
 	})
 	if err = cmp.Or(err, s.flush()); err != nil {
 		return err
 	}
-	return do(ctx, j.near, "HSET", NoteKey, fieldOf(shard), shardDone).Err()
+	return j.note(ctx, fieldOf(shard), shardDone)
 }

@@ -13,11 +13,11 @@ import (
 	"github.com/homestead-db/homestead/internal/storage/store"
 )
 
-// HS.LOAD key nonce erased-at step data
+// HS.LOAD key nonce erased-at step data [deadline]
 //
 // is how a restore writes a partition. It takes the records as another cluster stored them, so it need know
 // no type of value. A value's members get a new id, from the nonce, since an id that has been dropped must never return.
-// It fails if the partition has been erased later than the backup knows.
+// It fails if the partition has been erased later than the backup knows, or if the deadline, in Unix milliseconds, has passed.
 
 // The steps of HS.LOAD.
 const (
@@ -58,15 +58,22 @@ const (
 	errLoadErased    replyError = LoadErasedCode + " the partition has been erased since the backup"
 	errLoadExists    replyError = LoadExistsCode + " the partition has keys"
 	errLoadTooLarge  replyError = "ERR " + LoadTooLarge + " on the keys that one step of a restore deletes"
+	errLoadLate      replyError = "TRYAGAIN: the restore's lease has run out"
 	errLoadMalformed replyError = "ERR HS.LOAD is for \"homestead restore\", and these are not the partition's records"
 )
 
 func load(r *Runner, args [][]byte) error {
 	nonce, badNonce := strconv.ParseUint(string(args[2]), 10, 64)
 	erasedAt, ok := parseInt(args[3])
+	deadline, hasDeadline := int64(0), len(args) > 6
+	if hasDeadline && ok {
+		deadline, ok = parseInt(args[6])
+	}
 	switch step, data := args[4], args[5]; {
-	case badNonce != nil || !ok:
+	case badNonce != nil || !ok || len(args) > 7:
 		return errLoadMalformed
+	case hasDeadline && r.latest() > deadline:
+		return errLoadLate
 	case r.erasedAt() > erasedAt:
 		return errLoadErased
 	case is(step, LoadPut), is(step, LoadAdd):

@@ -59,7 +59,7 @@ var table = []struct {
 		{"hs.layout", 1, Connection, noKeys, nil, "", "Tells which node of this region leads each shard."},
 		{"hs.scan", -3, ReadOnly | Format6, oneKey, scanPartition, "key " + scanSyntax + " [TYPE type]", "Walks over the keys of the key's partition."},
 		{"hs.erase", 2, Write | Frees | Format6, oneKey, erase, "key", "Deletes the key's partition and its ONCE replies, and has their bytes purged from every disk."},
-		{"hs.load", 6, Write | Admin | Format6, oneKey, load, "key nonce erased-at step data", "Writes a partition from a backup, for \"homestead restore\"."},
+		{"hs.load", -6, Write | Admin | Format6, oneKey, load, "key nonce erased-at step data [deadline]", "Writes a partition from a backup, for \"homestead restore\"."},
 		{"hs.admin", -2, Connection | Admin, noKeys, nil, "subcommand [arg ...]", "Carries an operator's request."},
 	}},
 	{"string", []row{

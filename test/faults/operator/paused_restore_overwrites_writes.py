@@ -1,5 +1,5 @@
 """A whole restore's process is paused, and the operator runs the same command again. Once a run says that the restore is finished, clients write.
-The first run then wakes, and must overwrite nothing."""
+The first run then wakes, and must overwrite nothing. --others-stopped: the operator takes the first run for dead."""
 from lib.real import *
 
 keys = [f"balance:{{u{i}}}" for i in range(3000)]
@@ -13,7 +13,7 @@ with tempfile.TemporaryDirectory() as backup:
         while not conn("HEXISTS", "homestead:restore", 0):
             need(first.poll() is None, "void: the first run ended too soon")
         first.send_signal(signal.SIGSTOP)
-        if subprocess.run(restore).returncode:
+        if subprocess.run(restore + [flag for flag in sys.argv if flag == "--others-stopped"]).returncode:
             first.send_signal(signal.SIGCONT)
             need(first.wait(60) == 0 and not conn("EXISTS", "homestead:restore"), "neither run finished the restore")
         conn.load(("SET", k, "new") for k in keys)

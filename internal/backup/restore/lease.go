@@ -1,0 +1,122 @@
+package restore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/homestead-db/homestead/internal/redis/command"
+	"github.com/homestead-db/homestead/internal/transfer/load"
+)
+
+// A run of a whole restore may be paused for any time, even amid a write. So each write has a deadline by the
+// cluster's date, which the run puts off only while the note has its entry. Another run ends it by changing that, and waiting.
+const (
+	leaseTime     = 20 * time.Second
+	renewInterval = 2 * time.Second
+	// dateError is more than two nodes' dates differ by.
+	dateError = 2 * time.Second
+	// revoked begins the entry of a run that may no longer renew its lease.
+	revoked = "ended: "
+)
+
+// A lease is a word of a command. It is read as that is sent, so that a retry has the latest deadline.
+type lease struct{ untilMillis atomic.Int64 }
+
+func (l *lease) MarshalBinary() ([]byte, error) {
+	return strconv.AppendInt(nil, l.untilMillis.Load(), 10), nil
+}
+
+func (j *job) date(ctx context.Context) (time.Time, error) {
+	parts, err := do(ctx, j.near, "TIME").Int64Slice()
+	if len(parts) != 2 {
+		return time.Time{}, errors.Join(errors.New("the cluster gave no date"), err)
+	}
+	return time.Unix(parts[0], 1000*parts[1]), nil
+}
+
+func (j *job) renew(ctx context.Context, field, entry string) error {
+	date, err := j.date(ctx) // first, so that it is from before any revocation
+	if err != nil {
+		return err
+	}
+	err = do(ctx, j.near, load.Atomically([]byte(NoteKey), []any{"READ", "strong"}, load.Command{"HS.REQUIRE", NoteKey, "FIELD", field, "IS", entry})...).Err()
+	if redis.HasErrorPrefix(err, "ABORTED") {
+		return errRevoked
+	} else if err == nil {
+		j.lease.untilMillis.Store(date.Add(leaseTime).UnixMilli())
+	}
+	return err
+}
+
+var errRevoked = errors.New("another run has restored every shard, and has ended this one")
+
+// leased keeps the lease of a run's entry for as long as it writes. A cluster in an earlier format knows no deadlines.
+func (j *job) leased(ctx context.Context, field, entry string, write func(context.Context) error) error {
+	if !j.fences {
+		return write(ctx)
+	}
+	j.lease = new(lease)
+	if err := j.renew(ctx, field, entry); err != nil {
+		return err
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	renewing, stop := context.WithCancel(ctx)
+	defer stop()
+	group.Go(func() error {
+		defer stop()
+		return write(ctx)
+	})
+	group.Go(func() error {
+		for load.Pause(renewing, renewInterval) == nil {
+			if err := j.renew(renewing, field, entry); err != nil && renewing.Err() == nil {
+				return err
+			}
+		}
+		return nil
+	})
+	return group.Wait()
+}
+
+// note sets a field of the note, unless the lease has run out.
+func (j *job) note(ctx context.Context, field, value string) error {
+	check := (&user{name: []byte(NoteKey), lease: j.lease}).step(0, command.LoadPut, nil)
+	return do(ctx, j.near, load.Atomically([]byte(NoteKey), nil, check, load.Command{"HSET", NoteKey, field, value})...).Err()
+}
+
+// endOthers returns once no run that a note has can write any more.
+func (j *job) endOthers(ctx context.Context, note map[string]string) error {
+	revocation := load.Command{"HSET", NoteKey}
+	for field, run := range note {
+		if !strings.HasPrefix(field, runField) {
+			continue
+		} else if !j.OthersStopped && !strings.HasPrefix(run, revoked) {
+			return fmt.Errorf("every shard is restored, but another run (%.200q) has not ended, and could overwrite what clients write; "+
+				"let it end, or stop it and add --others-stopped", run)
+		}
+		revocation = append(revocation, field, revoked+strings.TrimPrefix(run, revoked))
+	}
+	if len(revocation) == 2 || !j.fences {
+		return nil
+	}
+	err := do(ctx, j.near, load.Atomically([]byte(NoteKey), nil, load.Command{"HS.REQUIRE", NoteKey, "EXISTS"}, revocation)...).Err()
+	if redis.HasErrorPrefix(err, "ABORTED") { // one of them has finished it
+		return nil
+	} else if err != nil {
+		return err
+	}
+	began, err := j.date(ctx)
+	for now := began; err == nil && now.Sub(began) <= leaseTime+dateError; {
+		if err = load.Pause(ctx, time.Second); err == nil {
+			now, err = j.date(ctx)
+		}
+	}
+	return err
+}
