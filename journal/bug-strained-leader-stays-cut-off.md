@@ -17,3 +17,5 @@ With the busy leader's second, writes were back after 2.0 to 2.3 s. That had let
 ## A dead leader under overload
 
 The same setup, with the leader killed, confirms writes again after 0.8 to 2.1 s in twelve seeds, and 1.24 s on average. Without the strained followers' extra 150 ms it takes 0.8 to 1.8 s, and 1.13 on average. So the target of one second is missed under overload either way. `TestOverloadedFollowersStillReplaceADeadLeader` had come to ask only for an election, and now asks for writes within 2 s as well.
+
+Busy followers have since been kept from splitting the vote. Writes are now back within a second in twenty seeds of twenty, and the test asks for that again.

@@ -240,7 +240,7 @@ func blockThroughFaults(t *testing.T, settles bool) {
 		l.await("the worker's node can write", func() bool { return !settles || neighbour.Del(t.Context(), "{queue}other").Err() == nil })
 		id := time.Now().String()
 		l.await("an element is pushed", func() bool {
-			return producer.Do(t.Context(), "hs.do", "queue", "once", id, "run", 2, "del", "queue", 4, "rpush", "queue", "job", "next").Err() == nil
+			return producer.Do(t.Context(), "hs.do", "queue", "once", id, "run", 4, "rpush", "queue", "job", "next").Err() == nil
 		})
 		select {
 		case err := <-popped:
@@ -257,5 +257,6 @@ func blockThroughFaults(t *testing.T, settles bool) {
 		case <-time.After(patience):
 			t.Fatal("the worker was not served")
 		}
+		l.await("the queue is emptied", func() bool { return neighbour.Del(t.Context(), "queue").Err() == nil })
 	}
 }

@@ -284,6 +284,7 @@ func TestTheAdviceEndsTroublesWithFilesClocksAndEvents(t *testing.T) {
 		issue(365 * 24 * time.Hour)
 		w.awaitNoAdvice("certificate")
 	})
+	w.awaitNoAdvice("Sends waiting")
 }
 
 // newAuthority puts one in a folder as "ca". Its function puts a certificate and its key there, under each node's name.

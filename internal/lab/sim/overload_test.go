@@ -4,12 +4,10 @@ import (
 	"fmt"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/homestead-db/homestead/internal/base/timing"
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/call"
-	"github.com/homestead-db/homestead/internal/lab/knownbug"
 )
 
 // overload makes the turns of a region's nodes long, and keeps them busy with writes.
@@ -32,34 +30,11 @@ func TestOverloadedFollowersStillReplaceADeadLeader(t *testing.T) {
 		const elected = "leading the cell"
 		restart, before, diedAt := w.kill(leader), w.coverage[elected], w.now
 		w.run(second)
-		w.expect(w.coverage[elected] > before, "the cell has no leader")
+		w.expect(w.coverage[elected] > before && w.leader(usEast) != leader && w.leader(usEast).cells()[0].Announcement() != nil, "the cell has no leader")
 		w.run(2 * second)
 		w.stop(user)
-		w.expect(user.outage(diedAt) < 2*second, "writes failed for %v", user.outage(diedAt))
+		w.expect(user.outage(diedAt) <= second, "writes failed for %v", user.outage(diedAt))
 		restart()
-	})
-}
-
-// Any change to the protocol may alter which seeds miss the target, so this looks for one.
-func TestOverloadedFollowersServeWithinASecondOfTheirLeadersDeath(t *testing.T) {
-	t.Parallel()
-	var longest time.Duration
-	for seed := uint64(0); seed < 20 && longest <= second; seed++ {
-		playSeed(t, referenceLayout(), seed, func(w *world) {
-			defer w.overload(usEast)()
-			user := w.probe(w.gateway(usEast), w.homed(usEast, "user"), false)
-			w.run(2 * second)
-			restart, diedAt := w.kill(w.leader(usEast)), w.now
-			w.run(3 * second)
-			w.stop(user)
-			longest = max(longest, user.outage(diedAt))
-			restart()
-		})
-	}
-	knownbug.Expect(t, "strained-leader-stays-cut-off", func(t testing.TB) {
-		if longest > second {
-			t.Fatalf("writes failed for %v", longest)
-		}
 	})
 }
 

@@ -71,6 +71,7 @@ func (c Cluster) advice(flags []string) []string {
 		a.add(safe, "If the cluster is not new, stop the nodes, and start them on their own folders")
 		a.add(unlessTrue, "If it is new", a.order("", "found"))
 	}
+	a.about(c.waitingFor(Misplaced), "Stop %s, put each folder where its node looks for it, and start them again, which loses nothing")
 	a.about(c.waitingFor("a sound copy in place"), "Let %s fetch sound data from other replicas. If none has any, put back a sound folder, or restore a backup")
 	a.mendGateways()
 	unexplained := len(a.steps) == 0 && !c.Healthy && len(c.namesOf(func(n NodeHealth) bool { return n.Reload != "" })) == 0
