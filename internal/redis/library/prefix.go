@@ -34,6 +34,16 @@ func MissesPrefix(commands [][][]byte) bool {
 	return false
 }
 
+// MissesPrefixAfterRun reports whether the key of an HS.DO is one of its commands' but for a prefix, which none of theirs has.
+func MissesPrefixAfterRun(named []byte, commands [][][]byte) bool {
+	var keys [][]byte
+	for _, args := range commands {
+		keys = command.Lookup(args[0]).Keys(args, keys)
+	}
+	i := slices.IndexFunc(keys, func(key []byte) bool { return bytes.HasSuffix(named, key) })
+	return i >= 0 && !slices.ContainsFunc(keys, func(key []byte) bool { return bytes.HasPrefix(key, bytes.TrimSuffix(named, keys[i])) })
+}
+
 // sharedBytes returns the length of the keys' common prefix.
 func sharedBytes(keys [][]byte) (n int) {
 	for ; len(keys) > 0; n++ {

@@ -18,3 +18,15 @@ func TestAGuardThatIoredisLeftWithoutItsPrefixIsRefused(t *testing.T) {
 	}
 	r.dial().play(bare + " -> [OK OK 1]")
 }
+
+func TestKeysAfterRunThatIoredisLeftWithoutTheirPrefixAreRefused(t *testing.T) {
+	r := startRig(t, nil)
+	p := r.dial()
+	p.play("CLIENT SETINFO LIB-NAME ioredis -> OK")
+	const bare = "FCALL hs.do 1 app:balance:{u} RUN 3 INCRBY balance:{u} 5"
+	p.play(bare + " -> -ERR the keys after RUN lack the prefix…\nGET balance:{u} -> nil")
+	for _, meant := range []string{"app:balance:{u} RUN 2 INCR app:balance:{u}", "app:{u} RUN 2 INCR app:balance:{u}", "cart:{u} RUN 2 INCR balance:{u}", "last:n:{u} RUN 2 INCR n:{u} 2 INCR last:n:{u}"} {
+		p.play("FCALL hs.do 1 " + meant + " -> […")
+	}
+	r.dial().play(bare + " -> […")
+}
