@@ -27,9 +27,11 @@ A model that listed the manual's warnings noted that `--others-stopped` was beli
 
 Each `HS.LOAD` of a whole restore now has a deadline by the cluster's date. A run puts that off by reading the date, and then finding its entry in the note unchanged. `--others-stopped` changes the other entries, and waits until their deadlines have passed. The entries stay until the end, so a run that is killed during that wait leaves it to the next. Retries were the obstacle before: the deadline is now a word that is read each time the command is sent. A late erasure fails once the user has a tombstone, and a late run no longer brings the note back.
 
+A run's own writes can be late too, if it has sent them again after a connection failed. Such a run marks its entry as it ends, so the restore waits for those as well. A fence has a `ONCE` id, since a late repeat would stay for good.
+
 Closing the other run's connections would not do, as a node that is cut off may hold one.
 
-**Cost.** `--others-stopped` takes 23 s more. A write that is 18 s on its way is sent again.
+**Cost.** `--others-stopped` takes 23 s more, and so does a restore in which a connection failed amid a request. A write that is 18 s on its way is sent again.
 
 **Left.** A run of v0.7.0, or one into a cluster whose upgrade is not finished, has no deadline. `HS.MOVE` has none, so a run that wakes may put a few homes back where the backup had them.
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/homestead-db/homestead/internal/lab/dev"
 	"github.com/homestead-db/homestead/internal/lab/dev/devtest"
+	"github.com/homestead-db/homestead/internal/lab/noise"
 )
 
 func TestARestoreThatWasTakenForStoppedOverwritesNothing(t *testing.T) {
@@ -21,6 +22,9 @@ func TestARestoreThatWasTakenForStoppedOverwritesNothing(t *testing.T) {
 		})
 	}
 	set(old, 1)
+	for i := range 3 { // so that one user is fenced
+		old.surely(usWest, "SET", fmt.Sprint("{large}", i), noise.Of("large", 90_000))
+	}
 	old.expectTool(true, "has every write", "backup", "create", "--to", url, "--addr", old.addrIn(usWest))
 
 	w := open(t, devtest.Start(t, dev.Options{Shards: 1, Workload: twoNearRegions()}).ManifestPath())
@@ -41,6 +45,7 @@ func TestARestoreThatWasTakenForStoppedOverwritesNothing(t *testing.T) {
 	w.must(first.Process.Signal(syscall.SIGCONT))
 	t.Log("the first run ended with", first.Wait())
 	w.expectAll(usWest, "strong", 2, keys...)
+	w.awaitText("[90000]", func() string { return w.strongly(usWest, "{large}", []any{"STRLEN", "{large}2"}) })
 	if got := w.strongly(usWest, note, []any{"EXISTS", note}); got != "[0]" {
 		t.Errorf("the note is back: %s", got)
 	}

@@ -85,6 +85,26 @@ func (j *job) leased(ctx context.Context, field, entry string, write func(contex
 	return group.Wait()
 }
 
+func (j *job) noteAbandoned() { j.abandoned.Store(true) }
+
+// signOut leaves the entry of a run whose writes may still arrive, so that the restore does not finish before their deadline.
+func (j *job) signOut(ctx context.Context, field, entry string) error {
+	if j.abandoned.Load() && j.fences {
+		return j.revoke(ctx, field, entry)
+	}
+	return do(ctx, j.near, "HDEL", NoteKey, field).Err()
+}
+
+// revoke does nothing to an entry that has changed, or has gone with the note.
+func (j *job) revoke(ctx context.Context, field, entry string) error {
+	err := do(ctx, j.near, load.Atomically([]byte(NoteKey), nil,
+		load.Command{"HS.REQUIRE", NoteKey, "FIELD", field, "IS", entry}, load.Command{"HSET", NoteKey, field, revoked + strings.TrimPrefix(entry, revoked)})...).Err()
+	if redis.HasErrorPrefix(err, "ABORTED") {
+		return nil
+	}
+	return err
+}
+
 // note sets a field of the note, unless the lease has run out.
 func (j *job) note(ctx context.Context, field, value string) error {
 	check := (&user{name: []byte(NoteKey), lease: j.lease}).step(0, command.LoadPut, nil)
@@ -93,7 +113,7 @@ func (j *job) note(ctx context.Context, field, value string) error {
 
 // endOthers returns once no run that a note has can write any more.
 func (j *job) endOthers(ctx context.Context, note map[string]string) error {
-	revocation := load.Command{"HSET", NoteKey}
+	others := false
 	for field, run := range note {
 		if !strings.HasPrefix(field, runField) {
 			continue
@@ -101,16 +121,13 @@ func (j *job) endOthers(ctx context.Context, note map[string]string) error {
 			return fmt.Errorf("every shard is restored, but another run (%.200q) has not ended, and could overwrite what clients write; "+
 				"let it end, or stop it and add --others-stopped", run)
 		}
-		revocation = append(revocation, field, revoked+strings.TrimPrefix(run, revoked))
+		if err := j.revoke(ctx, field, run); err != nil {
+			return err
+		}
+		others = true
 	}
-	if len(revocation) == 2 || !j.fences {
+	if !others || !j.fences {
 		return nil
-	}
-	err := do(ctx, j.near, load.Atomically([]byte(NoteKey), nil, load.Command{"HS.REQUIRE", NoteKey, "EXISTS"}, revocation)...).Err()
-	if redis.HasErrorPrefix(err, "ABORTED") { // one of them has finished it
-		return nil
-	} else if err != nil {
-		return err
 	}
 	began, err := j.date(ctx)
 	for now := began; err == nil && now.Sub(began) <= leaseTime+dateError; {

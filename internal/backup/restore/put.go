@@ -47,7 +47,7 @@ func (s *sender) put(p *archive.Partition, nonce uint64, resumes bool) error {
 	fenced := s.fences && (len(pieces) > 1 || p.Fenced())
 	var stages [][]load.Command
 	if fenced {
-		stages = append(stages, []load.Command{u.step(nonce, command.LoadFence, []byte("*"))})
+		stages = append(stages, []load.Command{once(u, u.step(nonce, command.LoadFence, []byte("*")))}) // a late repeat would stay for good
 	}
 	var first, closing []load.Command
 	for _, piece := range pieces {
@@ -96,8 +96,9 @@ func (s *sender) sendStages(to *load.Server, name []byte, stages [][]load.Comman
 	return nil
 }
 
+// unlessErased also passes a step that has run under its ONCE id with an earlier deadline.
 func unlessErased(reply *redis.Cmd) error {
-	if redis.HasErrorPrefix(reply.Err(), command.LoadErasedCode) {
+	if redis.HasErrorPrefix(reply.Err(), command.LoadErasedCode) || redis.HasErrorPrefix(reply.Err(), "ONCE id was already used") {
 		return nil
 	}
 	return reply.Err()

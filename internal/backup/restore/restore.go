@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"io"
 	"sync"
+	"sync/atomic"
 
 	"github.com/redis/go-redis/v9"
 	"golang.org/x/sync/errgroup"
@@ -82,6 +83,8 @@ type job struct {
 	lease   *lease
 	near    *load.Server
 	homes   map[string]*load.Server // by region
+	// abandoned says that a write may still be on its way, though it has been sent again.
+	abandoned atomic.Bool
 	// nowMillis is the cluster's date as the job began.
 	nowMillis int64
 
@@ -101,6 +104,7 @@ func Run(ctx context.Context, a *archive.Archive, target redis.Options, o Option
 		return Result{}, err
 	}
 	defer j.close()
+	j.near.OnAbandoned(j.noteAbandoned)
 	whole := len(o.Partitions) == 0 && o.Pattern == nil
 	switch {
 	case whole && o.Replace:
@@ -132,6 +136,7 @@ func (j *job) dialHomes(ctx context.Context, cluster *pull.Cluster, options redi
 			if server, err := load.Dial(ctx, options); err == nil {
 				j.mu.Lock()
 				defer j.mu.Unlock()
+				server.OnAbandoned(j.noteAbandoned)
 				j.homes[region] = server
 			}
 		})

@@ -176,7 +176,7 @@ func (j *job) signedIn(ctx context.Context, p plan, write func(context.Context) 
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), signOutTime)
 	defer cancel()
-	return cmp.Or(err, do(ctx, j.near, "HDEL", NoteKey, field).Err())
+	return cmp.Or(err, j.signOut(ctx, field, entry))
 }
 
 func fieldOf(shard topology.Shard) string { return strconv.Itoa(int(shard)) }
