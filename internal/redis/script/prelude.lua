@@ -38,11 +38,15 @@ end
 local sandbox = view(globals)
 getmetatable("").__metatable = view({ __index = view(string) })
 
-local harmless = "assert error getmetatable ipairs next rawequal rawget select tostring type unpack xpcall"
+local harmless = "assert error getmetatable ipairs next rawequal select tostring type unpack xpcall"
 for name in (harmless .. " _VERSION"):gmatch("%S+") do
   globals[name] = _G[name]
 end
 globals.rawset, globals.setmetatable = unless_viewed(rawset), unless_viewed(setmetatable)
+
+function globals.rawget(t, ...)
+  return rawget(viewed[t] or t, ...)
+end
 
 function globals.pairs(...)
   local t = viewed[(...)]

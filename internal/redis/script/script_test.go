@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	lua "github.com/mmcdole/lunar"
+
+	"github.com/homestead-db/homestead/internal/lab/knownbug"
 )
 
 // An echoHost answers each command with its last word, taken as RESP.
@@ -220,5 +222,25 @@ func TestCacheKeepsWhatIsUsed(t *testing.T) {
 	}
 	if c.Named([]byte(unused.SHA)) != nil {
 		t.Error("the cache has no bound")
+	}
+}
+
+func TestRawgetSeesGlobalsAndLibraries(t *testing.T) {
+	expect(t, "return rawget(_G, 'redis') == redis and rawget(math, 'pi') == math.pi and rawget(_G, 'io') == nil and rawget({7}, 1)", ":7")
+}
+
+func TestLuaStillDiffersFromValkeys(t *testing.T) {
+	for source, want := range map[string]string{
+		"return tostring('inf' + 1)": "$3 inf",
+		"return cjson.encode({id=1,name=2,price=3,qty=4,sku=5,at=6,by=7,tax=8,note=9,tag=0})": `{"price":3,"id":1,"qty":4,"sku":5,"tag":0,"note":9,"by":7,"tax":8,"at":6,"name":2}`,
+		"return cjson.new().encode(7)": "$1 7",
+	} {
+		t.Run(source, func(t *testing.T) {
+			knownbug.Expect(t, "lua-differences", func(t testing.TB) {
+				if got, _ := run(t, source, false); !strings.HasSuffix(got, want) {
+					t.Errorf("got %q, want %q", got, want)
+				}
+			})
+		})
 	}
 }
