@@ -170,9 +170,9 @@ func (r *Runner) receive(s *event.Send, first, abandoned bool) (failed bool) {
 		r.post(s.From, s.Command)
 		return true
 	} else if !s.Restored || r.erasedAt() < s.AtMillis {
-		r.payment = payment{} // each send is a transaction of its own
 		err = r.runCommand(s.Command, true)
 		err = cmp.Or(err, r.broken())
+		r.payment = payment{} // each send is a transaction of its own, whose failure is not the delivery's
 	}
 	if r.refusal != nil && (!first || r.void()) {
 		return false

@@ -187,8 +187,11 @@ func TestAScriptsPaymentIsAllOrNothing(t *testing.T) {
 			}
 		}
 		sender.expect(program(Atomic, "hs.send "+eval+"; hs.send eval "+debit+send+" 1 {q}"), "*2 +OK +OK")
+		alone := newReceiver(t)
+		alone.check("set {q}text x", "+OK")
+		alone.deliverAll(sender.outbox()[:1])
 		h.deliverAll(sender.outbox())
-		if sent := h.outbox(); len(sent) != 2 || string(sent[0].To) != "p" || string(sent[1].To) != "r" || string(h.do("get {q}").Bytes) != "-1" {
+		if sent := h.outbox(); len(alone.outbox()) != 1 || len(sent) != 2 || string(sent[0].To) != "p" || string(sent[1].To) != "r" || string(h.do("get {q}").Bytes) != "-1" {
 			t.Errorf("when it is sent, %s does not fail alone and as a whole", source)
 		}
 	}
