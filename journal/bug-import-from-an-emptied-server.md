@@ -6,8 +6,10 @@
 
 **Cause.** A server was known by its address alone.
 
-**Fix.** The state has the source's process and replication ids. If a server shares none, and lacks over half of its share of the keys, the import stops. Every deletion first waits for a survey that finds the source unchanged.
+**Fix.** The state has the source's process and replication ids. A server that shares none is first only read. If it lacks most of the keys that came from its slots, or began empty and lacks any, the import stops. And every write over a copy first waits for a survey that finds the source unchanged.
 
-**Cost.** A deletion takes up to 100 ms longer. A source that restarts on an older snapshot, with most of its keys, is still followed.
+**Cost.** A following import lags by up to 200 ms more, and asks the source for `INFO` five times a second. A source that restarts on an older snapshot, with most of its keys, is still followed.
 
 **Test.** `TestAnImportTouchesOnlyItsOwn`.
+
+**What did not work.** A model that tested the first fix broke it twice. That judged the server only after a walk that wrote, so keys which the application had made anew replaced their copies (`test/faults/import/emptied_source_overwrites_the_copies.py`). And it compared the loss with half of an average primary, so a small one was never protected (`emptied_small_primary_deletes_the_copies.py`).

@@ -239,27 +239,44 @@ func TestAnImportTouchesOnlyItsOwn(t *testing.T) {
 		m.expectAll(usWest, "strong", "theirs", "file:{first}")
 	})
 
-	w.runMove("a server that comes back empty deletes nothing", func(m *move) {
-		var restarted atomic.Bool
-		m.interpose(func(words []string, reply string) string {
-			if words[0] == "info" && restarted.Load() {
-				for _, field := range []string{"run_id:", "master_replid:"} {
-					if at := strings.Index(reply, field); at >= 0 {
-						reply = reply[:at+len(field)] + "x" + reply[at+len(field)+1:]
-					}
-				}
-			}
-			return reply
-		})
+	w.runMove("a server that comes back empty undoes no copy", func(m *move) {
 		m.there("MSET", "only:1", 1, "only:2", 1)
-		m.follow().kill()
+		run := m.follow()
+		m.must(run.Process.Signal(syscall.SIGSTOP))
+		m.source.Restart(m)
+		m.there("MSET", "only:1", "stub", "only:2", "stub")
+		m.must(run.Process.Signal(syscall.SIGCONT))
+		run.cutOver().expect(false, "has restarted or is another server")
 		m.there("FLUSHALL")
-		restarted.Store(true)
 		m.start().expect(false, "has restarted or is another server")
 		m.expectAll(usWest, "strong", 1, "only:1", "only:2")
-		restarted.Store(false) // so the flush was meant
-		m.start().expect(true, equals)
-		m.expectAll(usWest, "strong", nil, "only:1", "only:2")
+	})
+
+	w.runMove("nor does a cluster's smallest primary", func(m *move) {
+		const key = "in the small one"
+		small, slot := valkeytest.Start(m, "--cluster-enabled", "yes"), m.source.ClusterKeySlot(m.Context(), key).Val()
+		m.there("CLUSTER", "ADDSLOTSRANGE", 0, slot-1, slot+1, 16383)
+		m.must(small.ClusterAddSlots(m.Context(), int(slot)).Err())
+		m.meet(small)
+		m.awaitText("OK", small, "SET", key, 1)
+		for i := range 20 {
+			m.awaitText("OK", m.source, "SET", fmt.Sprint("{in the large one}", i), 1)
+		}
+		run := m.follow()
+		small.Restart(m)
+		run.cutOver().expect(false, "has restarted or is another server")
+		m.expectHere(1, "GET", key)
+	}, "--cluster-enabled", "yes")
+
+	w.runMove("a server that comes back with its data is followed, and so is a flush", func(m *move) {
+		m.there("MSET", "saved:1", 1, "saved:2", 1)
+		m.there("SAVE")
+		run := m.follow()
+		m.source.Restart(m)
+		run.await("Following.")
+		m.there("FLUSHALL")
+		run.cutOver().expect(true, equals)
+		m.expectAll(usWest, "strong", nil, "saved:1", "saved:2")
 	})
 
 	w.runMove("it keeps pins, and gives a home to a user who comes late", func(m *move) {
@@ -393,7 +410,7 @@ func TestAnImportsVerdictIsTrue(t *testing.T) {
 		}
 	})
 
-	w.runMove("Redis 6 has a key with the longest expiry", func(m *move) {
+	w.runMove("Redis 6 has a key with the longest expiry, and one whose time is cut a little", func(m *move) {
 		m.interpose(func(words []string, reply string) string {
 			if words[0] == "pttl" {
 				time.Sleep(5 * time.Millisecond)
@@ -403,8 +420,14 @@ func TestAnImportsVerdictIsTrue(t *testing.T) {
 			return reply
 		})
 		m.there("SET", "for life", 1, "PXAT", math.MaxInt64)
-		m.there("SET", "for a day", 1, "EX", 86400)
-		m.start().expect(true, equals)
+		expiry := time.Now().Add(24 * time.Hour).UnixMilli()
+		m.there("SET", "for a day", 1, "PXAT", expiry+4500)
+		m.follow().kill()
+		first := m.here("PEXPIRETIME", "for a day")
+		m.there("PEXPIREAT", "for a day", expiry)
+		if m.start().expect(true, equals); m.here("PEXPIRETIME", "for a day") == first {
+			m.Fatal("the key has its first expiry")
+		}
 		m.expectAll(usWest, "strong", 1, "for life", "for a day")
 	})
 

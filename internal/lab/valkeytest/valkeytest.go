@@ -20,6 +20,9 @@ type Server struct {
 	Addr string
 	// Dir is where it saves.
 	Dir string
+
+	args []string
+	kill func()
 }
 
 // Binary returns the server's path, or skips the test.
@@ -61,29 +64,50 @@ func try(t testing.TB, options []string) *Server {
 	if len(options) > 0 && options[0] == "--cluster-enabled" {
 		options = append(options, "--cluster-port", freePort(t))
 	}
-	process := exec.Command(Binary(t), append([]string{"--bind", "127.0.0.1", "--port", port, "--save", "", "--dir", dir}, options...)...)
+	s := &Server{Addr: "127.0.0.1:" + port, Dir: dir, args: append([]string{"--bind", "127.0.0.1", "--port", port, "--save", "", "--dir", dir}, options...)}
+	s.Client = redis.NewClient(&redis.Options{Addr: s.Addr, Protocol: 2, ReadTimeout: time.Minute})
+	t.Cleanup(func() { _ = s.Close() })
+	if !s.run(t) {
+		return nil
+	}
+	return s
+}
+
+// Restart kills the server, and starts it again on its port and in its folder.
+func (s *Server) Restart(t testing.TB) {
+	t.Helper()
+	s.kill()
+	for deadline := time.Now().Add(2 * time.Minute); !s.run(t); { // another process may have the port for a while
+		if time.Now().After(deadline) {
+			t.Fatal("valkey-server does not start again")
+		}
+	}
+}
+
+// run starts the process, and reports whether it answers.
+func (s *Server) run(t testing.TB) bool {
+	process, ended := exec.Command(Binary(t), s.args...), make(chan struct{})
 	if err := process.Start(); err != nil {
 		t.Fatal(err)
 	}
-	s, ended := &Server{Addr: "127.0.0.1:" + port, Dir: dir}, make(chan struct{})
-	s.Client = redis.NewClient(&redis.Options{Addr: s.Addr, Protocol: 2, ReadTimeout: time.Minute})
 	go func() {
 		_ = process.Wait() // reports the kill
 		close(ended)
 	}()
-	t.Cleanup(func() {
-		_, _ = s.Close(), process.Process.Kill()
+	s.kill = func() {
+		_ = process.Process.Kill() // unless it has ended
 		<-ended
-	})
+	}
+	t.Cleanup(s.kill)
 	for {
 		select {
 		case <-ended:
-			return nil
+			return false
 		case <-time.After(10 * time.Millisecond):
 		}
 		if conn, err := net.Dial("tcp", s.Addr); err == nil && conn.Close() == nil &&
 			s.InfoMap(t.Context(), "server").Item("Server", "process_id") == strconv.Itoa(process.Process.Pid) {
-			return s
+			return true
 		}
 	}
 }

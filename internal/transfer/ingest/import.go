@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"github.com/homestead-db/homestead/internal/base/progress"
@@ -49,6 +50,8 @@ type job struct {
 	elsewhere int64
 	// shift is how many milliseconds the cluster's clock is ahead of the source's.
 	shift int64
+	// doubt is the most that any expiry has had, and so by how much one may have been written late.
+	doubt atomic.Int64
 	// asked says that the operator has asked for the cut-over.
 	asked bool
 }
@@ -122,6 +125,9 @@ func (j *job) untilUndisturbed(ctx context.Context, step func(*pass, context.Con
 	const mostPasses = 10
 	for passes := 0; ; {
 		p, err := j.beginPass(ctx)
+		if err == nil {
+			err = p.vet(ctx)
+		}
 		if err == nil {
 			err = step(p, ctx)
 		}

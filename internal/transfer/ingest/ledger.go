@@ -44,7 +44,6 @@ type ledger struct {
 	// notes has the hashes of the source's ids, and of the partitions that the import has keys in.
 	notes map[uint64]struct{}
 	walk  uint32
-	found int // keys of earlier walks, in this one
 }
 
 type holding struct {
@@ -203,10 +202,16 @@ func (l *ledger) close() error {
 
 func (l *ledger) remove() error { return os.Remove(l.path) }
 
+func (l *ledger) empty() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return len(l.keys) == 0
+}
+
 func (l *ledger) beginWalk() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.walk, l.found = l.walk+1, 0
+	l.walk++
 }
 
 // visit returns the claim to a key, and notes that this walk has come to it.
@@ -216,7 +221,7 @@ func (l *ledger) visit(key []byte) claim {
 	defer l.mu.Unlock()
 	h := l.keys[hash]
 	if h.made() && h.walk != l.walk {
-		l.keys[hash], l.found = holding{h.claim, l.walk}, l.found+1
+		l.keys[hash] = holding{h.claim, l.walk}
 	}
 	return h.claim
 }
@@ -239,16 +244,15 @@ func (l *ledger) unseen(key string) bool {
 	return h.made() && h.walk != l.walk
 }
 
-// progress returns how many keys of earlier walks this one has come to, and whether there are others.
-func (l *ledger) progress() (found int, unseen bool) {
+func (l *ledger) anyUnseen() bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, h := range l.keys {
 		if h.walk != l.walk {
-			return l.found, true
+			return true
 		}
 	}
-	return l.found, false
+	return false
 }
 
 func (l *ledger) note(hash uint64) {

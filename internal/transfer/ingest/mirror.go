@@ -76,6 +76,9 @@ func (p *pass) admit(readings []*reading) (tasks []*task) {
 			p.leftOut.set(r.rival.Key, "")
 		}
 		t := &task{key: r.Key, want: &rdb.Entry{Key: r.name}, doubt: r.Doubt, claim: p.ledger.visit(r.name)}
+		for most := p.doubt.Load(); r.Doubt > most; most = p.doubt.Load() {
+			p.doubt.CompareAndSwap(most, r.Doubt)
+		}
 		obstacle := string(r.Lacks)
 		if _, ok := p.Tags.apply(r.Key); r.Lacks == load.Feed || r.Lacks == load.Empty {
 			obstacle = ""
@@ -139,7 +142,7 @@ func (p *pass) plan(ctx context.Context, tasks []*task) (open []*task, err error
 			t.change, open = load.Change{From: got, To: t.want}, append(open, t)
 		case !t.claim.made():
 			obstacle = taken
-		case t.difference(got) != "":
+		case p.difference(t, got) != "":
 			obstacle = altered
 		}
 		p.leftOut.set(t.key, obstacle)
@@ -148,9 +151,8 @@ func (p *pass) plan(ctx context.Context, tasks []*task) (open []*task, err error
 }
 
 // difference says how a key of the cluster is not what it should be, if it is not.
-func (t *task) difference(got *load.Item) string {
-	// An expiry that is in doubt was written late, by as long as its reading took.
-	const latestMillis = 5000
+func (j *job) difference(t *task, got *load.Item) string {
+	const driftMillis = 250 // of the source's clock, between two readings of a key
 	switch late := got.ExpiresAt - t.want.ExpiresAt; {
 	case got.Type == 0 && t.want.Type != 0:
 		return "no copy in the cluster"
@@ -158,7 +160,7 @@ func (t *task) difference(got *load.Item) string {
 		return "no original in the source"
 	case !t.want.Equal(&got.Value):
 		return "another value"
-	case late != 0 && (t.doubt == 0 || late < -t.doubt || late > latestMillis):
+	case late != 0 && (t.doubt == 0 || late < -t.doubt-driftMillis || late > j.doubt.Load()+driftMillis):
 		return "another time to live"
 	}
 	return ""
@@ -196,7 +198,7 @@ func (p *pass) apply(ctx context.Context, tasks []*task) (refused []*task, err e
 	soon := p.Cluster.Clock().Latest() + 2*load.ClockSlackMillis
 	tasks = slices.DeleteFunc(tasks, func(t *task) bool {
 		got := t.change.From
-		how := t.difference(got)
+		how := p.difference(t, got)
 		expiry := max(t.want.ExpiresAt, got.ExpiresAt)
 		if how == "" {
 			p.settle(&got.Entry)
@@ -205,11 +207,11 @@ func (p *pass) apply(ctx context.Context, tasks []*task) (refused []*task, err e
 		}
 		return how == ""
 	})
-	if deletes := func(t *task) bool { return t.want.Type == 0 }; slices.ContainsFunc(tasks, deletes) {
+	if replacesCopy := func(t *task) bool { return t.claim.made() }; slices.ContainsFunc(tasks, replacesCopy) {
 		if sure, err := p.confirm(ctx); err != nil {
 			return nil, err
 		} else if !sure { // so they are for the next pass
-			tasks = slices.DeleteFunc(tasks, deletes)
+			tasks = slices.DeleteFunc(tasks, replacesCopy)
 		}
 	}
 	changes := make([]*load.Change, len(tasks))

@@ -3,7 +3,6 @@ package ingest
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -75,7 +74,7 @@ func (p *pass) resurvey(ctx context.Context) ([]*load.Part, error) {
 
 // confirm reports whether all that has been read so far came from the source as the pass knows it. Callers share a survey.
 func (p *pass) confirm(ctx context.Context) (bool, error) {
-	const leastInterval = 100 * time.Millisecond
+	const leastInterval = 200 * time.Millisecond
 	called := time.Now()
 	p.confirming.Lock()
 	defer p.confirming.Unlock()
@@ -131,11 +130,9 @@ func (p *pass) walk(label string) error {
 // notice queues a key that may have changed.
 func (p *pass) notice(key string) { p.crew.notice(p.Tags.nameOf(key)) }
 
-// lost returns the import's own keys that the cluster has, and that the walk did not find. If a server
-// has come back without most of its keys, or another has its address, the cluster may have their only copy.
+// lost returns the import's own keys that the cluster has, and that the walk did not find.
 func (p *pass) lost(ctx context.Context) (names []string, err error) {
-	found, unseen := p.ledger.progress()
-	if unseen {
+	if p.ledger.anyUnseen() {
 		err = p.Cluster.Scan(ctx, p.clusterParts, func(keys []string) error {
 			names = append(names, slices.DeleteFunc(keys, func(key string) bool { return !p.ledger.unseen(key) })...)
 			return nil
@@ -144,16 +141,5 @@ func (p *pass) lost(ctx context.Context) (names []string, err error) {
 	if err == nil {
 		_, err = p.resurvey(ctx)
 	}
-	if err != nil {
-		return nil, err
-	}
-	stranger := slices.ContainsFunc(p.parts, func(part *load.Part) bool { return !p.ledger.knowsServer(part.IDs) })
-	if halfOfAPart := (found + len(names)) / (2 * len(p.parts)); stranger && len(names) > halfOfAPart {
-		return nil, fmt.Errorf("the source has restarted or is another server, and lacks %s that this import copied, such as %s. They stay in the cluster.\n"+
-			"Give the source its data back, or delete %s to begin a new import, which leaves them alone", progress.Keys(int64(len(names))), quote([]byte(names[0])), p.State)
-	}
-	for _, part := range p.parts {
-		p.ledger.noteServer(part.IDs)
-	}
-	return names, nil
+	return names, err
 }

@@ -4,8 +4,6 @@ import (
 	"context"
 	"math"
 	"time"
-
-	"github.com/redis/go-redis/v9"
 )
 
 // ClockSlackMillis is how far apart two clocks may be, and count as the same.
@@ -38,15 +36,21 @@ func (c *Clock) Lead(other *Clock, assumed int64) int64 {
 	return lead
 }
 
+// dateCommand returns the one that tells the date of a Homestead's transaction. Unlike TIME, it is
+// never answered from a clock that the other nodes do not bear out.
+func dateCommand(key []byte) Command {
+	return Command{"EVAL_RO", "local now = redis.call('TIME') return now[1] * 1000 + math.floor(now[2] / 1000)", 1, key}
+}
+
 // readClock keeps the quickest of a few readings.
-func readClock(ctx context.Context, node *redis.Client) (best *Clock, err error) {
+func readClock(date func() (millis int64, err error)) (best *Clock, err error) {
 	for range 3 {
 		asked := time.Now()
-		now, err := node.Time(ctx).Result()
+		now, err := date()
 		if err != nil {
 			return nil, err
 		}
-		if c := (&Clock{asked, time.Now(), now.UnixMilli()}); best == nil || c.doubt() < best.doubt() {
+		if c := (&Clock{asked, time.Now(), now}); best == nil || c.doubt() < best.doubt() {
 			best = c
 		}
 	}

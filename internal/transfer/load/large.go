@@ -236,7 +236,7 @@ func (r *pieceReader) stream() *rdb.StreamValue {
 
 // fillGroup gets ages from the server, and turns them into dates by the time of the same transaction.
 func (r *pieceReader) fillGroup(g *rdb.Group) {
-	now := Command{"EVAL_RO", "local now = redis.call('TIME') return now[1] * 1000 + math.floor(now[2] / 1000)", 1, r.key}
+	now := dateCommand(r.key)
 	answers := r.doLocally(Command{"XINFO", "CONSUMERS", r.key, g.Name}, now)
 	for _, found := range answers.at(0).all() {
 		c := rdb.Consumer{Name: found.field("name").bytes(), SeenAt: answers.at(1).number() - found.field("idle").number(), ActiveAt: -1}

@@ -3,6 +3,7 @@ package load
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"slices"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
+	"github.com/homestead-db/homestead/internal/base/partition"
 	"github.com/homestead-db/homestead/internal/base/topology"
 )
 
@@ -28,11 +30,19 @@ type Part struct {
 	Version string
 	// Reaps says that it deletes the overdue keys that a SCAN meets. Otherwise it may count keys that it does not show.
 	Reaps bool
+	// BeganEmpty says that it has no key but those that clients have written since it started.
+	BeganEmpty bool
 
 	info  map[string]string
 	name  string   // in its cluster
 	slots []string // as CLUSTER NODES lists them
+	owns  [topology.Slots]bool
 	clock *Clock
+}
+
+// Serves reports whether a key belongs to the part.
+func (p *Part) Serves(key []byte) bool {
+	return p.slots == nil || p.owns[partition.Slot(partition.Of(key))]
 }
 
 // Survey returns the server's parts, and reads its clock. It waits while they cannot be trusted to have every write
@@ -67,7 +77,7 @@ func (s *Server) survey(ctx context.Context) ([]*Part, error) {
 			info := node.InfoMap(ctx, "cluster")
 			if p.Version, err = info.Item("Cluster", "cluster_fingerprint"), info.Err(); err == nil {
 				p.IDs = []string{p.Version}
-				p.clock, err = readClock(ctx, node)
+				p.clock, err = readClock(func() (int64, error) { return node.Do(ctx, dateCommand([]byte(rand.Text()))...).Int64() })
 			}
 			return err
 		})
@@ -103,6 +113,13 @@ func describe(ctx context.Context, node *redis.Client, inCluster bool) (p *Part,
 			p.name, p.slots = words[0], words[firstSlot:]
 		}
 	}
+	for _, word := range p.slots {
+		var first, last uint
+		n, _ := fmt.Sscanf(word, "%d-%d", &first, &last)
+		for slot := first; n > 0 && slot <= min(max(first, last), topology.Slots-1); slot++ {
+			p.owns[slot] = true
+		}
+	}
 	if p.info["loading"] == "1" || p.info["async_loading"] == "1" {
 		return nil, errors.New("it is loading its data")
 	}
@@ -113,7 +130,11 @@ func describe(ctx context.Context, node *redis.Client, inCluster bool) (p *Part,
 	}
 	p.Version = fmt.Sprintln(p.info["run_id"], p.info["master_replid"], swaps, p.info["cluster_my_epoch"], p.slots)
 	p.Reaps = p.info["role"] == "master" && p.info["paused_actions"] == "none"
-	p.clock, err = readClock(ctx, node)
+	p.BeganEmpty = !inCluster && p.info["role"] == "master" && p.info["rdb_last_load_keys_loaded"] == "0" && p.info["aof_enabled"] == "0"
+	p.clock, err = readClock(func() (int64, error) {
+		now, err := node.Time(ctx).Result()
+		return now.UnixMilli(), err
+	})
 	return p, err
 }
 
@@ -165,12 +186,11 @@ func complete(parts []*Part) bool {
 					return false
 				}
 			}
-			var first, last uint
-			n, _ := fmt.Sscanf(word, "%d-%d", &first, &last)
-			for slot := first; n > 0 && slot <= max(first, last); slot++ {
-				if slot >= topology.Slots || owned[slot] {
-					return false
-				}
+		}
+		for slot := range owned {
+			if p.owns[slot] && owned[slot] {
+				return false
+			} else if p.owns[slot] {
 				owned[slot], total = true, total+1
 			}
 		}
