@@ -62,7 +62,9 @@ func (c *conn) pollHolding(began, now time.Duration) bool {
 	defer c.mu.Unlock()
 	p := &c.parting
 	if c.closed || !c.has(library.ClosesTogether) {
-		p.held = !c.wrote.Load() && c.tx == nil // in case it has yet to give its name
+		// It may have yet to give its name, or have dropped it with RESET.
+		c.hold()
+		p.held = !c.wrote.Load() && c.tx == nil
 		return true
 	}
 	s := c.situation(began, now)

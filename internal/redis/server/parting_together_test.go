@@ -67,3 +67,11 @@ func TestAStopEndsTheWaitOfRedisPy(t *testing.T) {
 	p.expectEnd()
 	must(t, <-stopped)
 }
+
+func TestAStopAnswersRedisPyThatHasDroppedItsName(t *testing.T) {
+	r := startRig(t, nil)
+	watching := openWatch(r)
+	stopped := r.beginStop()
+	r.dialAs("redis-py").play("RESET -> RESET")
+	must(t, errors.Join(watching.Close(), <-stopped))
+}

@@ -98,6 +98,8 @@ type routing struct {
 	readBytes, begunBytes, ranBytes, submitted uint64
 	slot                                       topology.Slot
 	parked, atBarrier                          bool
+	// strays counts its requests for other nodes' slots.
+	strays uint64
 	// finished says that it runs no more input.
 	finished bool
 	// readsOn says that the latest read may have left some input, perhaps where TLS has decrypted it.
@@ -189,7 +191,9 @@ func (c *conn) route(spec *command.Spec, args [][]byte, sentAs []byte) error {
 
 func (c *conn) routeSlot(slot topology.Slot, name []byte, spec *command.Spec, args [][]byte, watches bool) error {
 	defer c.countWaits(c.backlog.arrived, c.backlog.excused)
-	c.setRouteDeadline()
+	if c.setRouteDeadline(); !c.isPrimary(slot) {
+		c.routing.strays++
+	}
 	if err := c.followRedirect(slot); err != nil {
 		return err
 	}

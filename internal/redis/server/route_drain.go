@@ -20,10 +20,15 @@ import (
 // callTime is how long a drain waits for the calls that are under way when its own time is up.
 const callTime = 2 * time.Second
 
+// searchTime is how long a drain awaits a backlog before it reports its slots instead, so that only those are held up.
+const searchTime = 25 * time.Millisecond
+
 // A drain follows one connection: first through the input that had been sent, and then through the calls that came of it.
 type drain struct {
 	*conn
 	bytes, calls uint64
+	// strays is the connection's count at the start.
+	strays uint64
 	// heldUp says that its client may have more that it has not been able to send.
 	heldUp, read bool
 	// heldBy is the redirect that kept it from the end of that input, or else what a barrier kept it from.
@@ -35,7 +40,9 @@ func (s *Server) Drain() topology.Drained {
 	var drains []*drain
 	for _, c := range s.connections() {
 		if c.has(library.SendsUnawaited) && c.routing != nil {
-			drains = append(drains, &drain{conn: c, heldUp: true})
+			c.mu.Lock()
+			drains = append(drains, &drain{conn: c, heldUp: true, strays: c.routing.strays})
+			c.mu.Unlock()
 		}
 	}
 	for began, left := poll.Now(), slices.Clone(drains); ; time.Sleep(time.Millisecond) {
@@ -58,7 +65,7 @@ func (d *drain) ended(lasted time.Duration) bool {
 	if d.closed {
 		return true
 	}
-	if d.read = d.read || d.followInput(lasted >= d.server.limits.passingTime, overdue || deaf); !d.read {
+	if d.read = d.read || d.followInput(lasted, overdue || deaf); !d.read {
 		return false
 	}
 	popped := d.routing.submitted - uint64(d.queue.calls)
@@ -70,9 +77,8 @@ func (d *drain) ended(lasted time.Duration) bool {
 	return popped >= d.calls || deaf
 }
 
-// followInput reports whether all the input has been submitted, reported or skipped. A backlog is reported once
-// the drain is slow, if it can be searched, and then holds up only its own slots.
-func (d *drain) followInput(slow, giveUp bool) bool {
+// followInput reports whether all the input has been submitted, reported or skipped.
+func (d *drain) followInput(lasted time.Duration, giveUp bool) bool {
 	r, unread := d.routing, d.socket.Unread()
 	if d.heldUp {
 		d.bytes, d.heldUp = r.readBytes+uint64(unread), unread >= readBytes || r.readsOn || d.backlog.stream
@@ -95,9 +101,15 @@ func (d *drain) followInput(slow, giveUp bool) bool {
 		from = d.search()
 	case r.parked:
 		from = r.ranBytes
-	case slow && !giveUp && d.work != nil && !d.heldUp && r.readBytes >= d.bytes && d.backlog.bytes <= maxSearchedBytes && d.work.batch.behind != nil:
+	case giveUp:
+	case lasted < searchTime:
+		return false
+	case d.work != nil && d.work.batch.behind != nil && !d.heldUp && (r.readBytes >= d.bytes || unread == 0) && d.backlog.bytes <= maxSearchedBytes:
 		from = d.search()
-	case !giveUp:
+	case lasted >= d.server.limits.passingTime && r.strays == d.strays && d.isPrimary(r.slot) && (d.heldUp || d.backlog.bytes > maxSearchedBytes):
+		// A load that keeps to this node's slots loses nothing by being skipped.
+	default:
+		d.task.Wake()
 		return false
 	}
 	if d.heldUp {

@@ -145,8 +145,10 @@ func (r routedRig) awaitDrain(t *testing.T) topology.Drained {
 func TestABacklogHoldsUpOnlyItsOwnSlots(t *testing.T) {
 	r, p := startDrainedRig(t, time.Hour)
 	r.backend.hold()
-	p.send("INCR b", "DBSIZE", "INCR c")
+	p.send("INCR b", "DBSIZE")
 	first := r.backend.take(t, 1)
+	p.send("INCR c")
+	r.awaitConn("it has arrived", func(c *conn) bool { return c.socket.Unread()+c.backlog.bytes > 0 })
 	defer p.expect("1", "…", "1")
 	defer r.backend.answer(first)
 	if got := r.awaitDrain(t).Redirects; len(got) != 1 || got[0] != redirect.Queued(slotC) {
@@ -165,4 +167,15 @@ func TestARequestIsRefusedIfAnotherNodeIsSilentAndTheNextGoesOnWaiting(t *testin
 	p.play("INCR b -> " + silent)
 	(<-barriers).done(topology.Drained{})
 	p.play("INCR b -> 1")
+}
+
+func TestALoadOnANodesOwnSlotsHoldsUpNoDrain(t *testing.T) {
+	r, p := startDrainedRig(t, time.Hour)
+	r.backend.hold()
+	p.send("INCR b", "DBSIZE", "INCR b")
+	first := r.backend.take(t, 1)
+	defer p.expect("1", "…", "2")
+	defer r.backend.answer(first)
+	r.awaitConn("it is taken for a stream", func(c *conn) bool { c.backlog.stream = true; return true })
+	r.awaitDrain(t)
 }

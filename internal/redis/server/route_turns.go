@@ -138,7 +138,10 @@ func (c *conn) letOthersPass(slot topology.Slot, words [][]byte) error {
 			return errQueued // as two clients may be waiting for each other
 		}
 		c.awaitAtMost(retryInterval, func() bool { return false })
-		c.awaitDrains(awaited)
+		if bytes, at := r.agedBytes, r.agedAt; !c.awaitDrains(awaited) {
+			r.agedBytes, r.agedAt, r.undrained = bytes, at, nil // the last report still serves other slots
+			return errQueued
+		}
 	}
 	if old := r.waited[id]; primary && (old.turn < shard.Turned || old.report != nil) {
 		w := turnWait{turn: shard.Turned}
