@@ -37,13 +37,15 @@ type mockShard struct {
 
 const mockLeader = 1
 
+var mockFormat = wire.Newest
+
 type mockHost struct {
 	*mockShard
 	id topology.NodeID
 }
 
 func (mockHost) Origin() archive.Origin {
-	return archive.Origin{Cluster: "c", Founding: "f", Regions: []string{"a", "b"}, Shards: 1, Format: wire.Newest}
+	return archive.Origin{Cluster: "c", Founding: "f", Regions: []string{"a", "b"}, Shards: 1, Format: mockFormat}
 }
 
 func (mockHost) Shards() []topology.Shard { return []topology.Shard{0} }
@@ -148,6 +150,12 @@ func TestTwoFirstCopiesLeaveNoDateBetweenThem(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAgentsKeepOneFollowerUntilAnUpgradeIsFinished(t *testing.T) {
+	mockFormat = stream.Since
+	defer func() { mockFormat = wire.Newest }()
+	TestAgentsKeepOneFollowerThroughFailures(t)
 }
 
 func TestAgentsKeepOneFollowerThroughFailures(t *testing.T) {

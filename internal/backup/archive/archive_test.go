@@ -382,20 +382,43 @@ func TestAnyDamageIsFound(t *testing.T) {
 }
 
 func TestADamagedGenerationHidesNoOtherAndIsPrunedInItsTurn(t *testing.T) {
-	s := newShard(t, nil)
-	damaged := s.copy()
-	s.check(os.WriteFile(filepath.Join(s.dir, damaged.folder, copyName), nil, 0o600))
-	s.write(0, "", "SET", "k", 1)
-	sound := s.copy()
-	if catalog := must(s.archive.Catalog(t.Context())); !errors.Is(catalog.Damage(), ErrDamaged) || !slices.Equal(catalog.Spans(), []Span{{sound.From, sound.From}}) {
-		t.Errorf("the catalog has %v (%v)", catalog.Spans(), catalog.Damage())
-	}
-	for want, cutoff := range []stream.Date{sound.From - 1, sound.From} {
-		if pruned, err := s.archive.Prune(t.Context(), 0, cutoff, false); err != nil || len(pruned) != want {
-			t.Errorf("%v was pruned, and not %d (%v)", pruned, want, err)
+	for _, name := range []string{headName, copyName} {
+		s := newShard(t, nil)
+		damaged := s.copy()
+		s.check(os.WriteFile(filepath.Join(s.dir, damaged.folder, name), nil, 0o600))
+		s.write(0, "", "SET", "k", 1)
+		sound := s.copy()
+		spans := []Span{{sound.From, sound.From}}
+		if name == headName && origin.Format >= receiptsFormat { // its receipt has an end too
+			spans = slices.Insert(spans, 0, Span{damaged.From, damaged.From})
+			s.expect(damaged.From, content{})
 		}
+		if catalog := must(s.archive.Catalog(t.Context())); !errors.Is(catalog.Damage(), ErrDamaged) || !slices.Equal(catalog.Spans(), spans) {
+			t.Errorf("the catalog has %v (%v)", catalog.Spans(), catalog.Damage())
+		}
+		for want, cutoff := range []stream.Date{sound.From - 1, sound.From} {
+			if pruned, err := s.archive.Prune(t.Context(), 0, cutoff, false); err != nil || len(pruned) != want {
+				t.Errorf("%v was pruned, and not %d (%v)", pruned, want, err)
+			}
+		}
+		s.expect(Latest, s.content())
 	}
-	s.expect(Latest, s.content())
+}
+
+func TestAllHoldsUntilAnUpgradeIsFinished(t *testing.T) {
+	origin.Format = firstFormat
+	defer func() { origin.Format = wire.Newest }()
+	t.Run("moments", TestEveryMomentHasWhatTheStoreHad)
+	t.Run("readings", TestAReadingStaysAsItWasWhileTheLogGrows)
+	t.Run("lost values", TestALostValueKeepsNoOtherFromBeingRestored)
+	t.Run("patches", TestAPatchThatDoesNotFitCostsOnlyItsKey)
+	t.Run("clocks", TestAWrongClockLeavesAPrefixOfEachPartition)
+	t.Run("erasures", TestAnErasedUserIsInNoMoment)
+	t.Run("one user", TestOneUserIsReadWithoutTheOthers)
+	t.Run("damage", TestAnyDamageIsFound)
+	t.Run("pruning", TestADamagedGenerationHidesNoOtherAndIsPrunedInItsTurn)
+	t.Run("keys", TestABucketTakesOneClusterAndOneKey)
+	t.Run("loads", TestABackupHasWhatARestoreLoadedMeanwhile)
 }
 
 func TestABucketTakesOneClusterAndOneKey(t *testing.T) {
