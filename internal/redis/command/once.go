@@ -50,7 +50,7 @@ func (r *Runner) runOnce(p *Program) {
 		r.out = append(r.out, once.ErasedReply...)
 	case first.Digest^digest > sealMask:
 		r.fail(start, errOnceMismatch)
-	case first.Digest != digest && p.seal() != unlimitedSeal && p.seal() != first.Digest^digest:
+	case first.Digest != digest && !p.opens(first.Digest^digest):
 		r.fail(start, errSealed)
 	case p.RESP3 && len(first.RESP3) > 0:
 		r.out = append(r.out, first.RESP3...)
@@ -69,7 +69,8 @@ func (r *Runner) hasOutcome(id []byte) bool {
 func (r *Runner) runFirst(p *Program, start savepoint, digest uint64) {
 	r.twin, r.remembering = twin{wanted: true, copied: start.out}, true
 	if r.runProgram(p); r.undeclared && r.env.Format >= sealsSince {
-		digest ^= p.seal()
+		seal, _ := p.seal()
+		digest ^= seal
 	}
 	first := once.Outcome{Digest: digest, Deadline: once.Deadline(r.erasedUpTo(), r.latest())}
 	if r.lacksRoomForOutcome(len(r.out) - start.out) {
@@ -96,23 +97,35 @@ func (r *Runner) runFirst(p *Program, start savepoint, digest uint64) {
 // A user's patterns are checked against the keys that a request declares. A reply that rests on others is sealed:
 // the low bits of its digest say whose it is, and no other user with patterns gets it.
 const (
-	sealsSince    wire.Version = 7
-	sealMask                   = 1<<24 - 1
-	unlimitedSeal              = 1
+	sealsSince wire.Version = 7
+	sealMask                = 1<<24 - 1
 
 	errSealed replyError = "NOPERM These commands have already run under this ONCE id, for another user, and used keys that they do not declare"
 )
 
-func (p *Program) seal() uint64 {
+// IsSealed reports whether a reply stands in the place of one that is another user's.
+func IsSealed(reply []byte) bool { return string(reply) == "-"+string(errSealed)+"\r\n" }
+
+// seal returns that of the program's user, and whether they have patterns.
+func (p *Program) seal() (seal uint64, limited bool) {
+	var name []byte
 	for _, args := range p.Commands {
 		if len(args) < 2 || !is(args[0], "eval") && !is(args[0], "eval_ro") {
 			continue
-		} else if _, patterns := cutPatterns(args[1]); patterns != nil {
-			name := patterns[max(len(patterns)-1, 0):] // see KeyPatterns.Of
-			return max(xxhash.Sum64(slices.Concat(name...))&sealMask, unlimitedSeal+1)
 		}
+		_, patterns := cutPatterns(args[1])
+		if name, _ = cutSignature(args[1]); len(patterns) > 0 {
+			name = patterns[len(patterns)-1] // see KeyPatterns.Of
+		}
+		limited = patterns != nil
+		break
 	}
-	return unlimitedSeal
+	return xxhash.Sum64(name)&sealMask | 1, limited
+}
+
+func (p *Program) opens(seal uint64) bool {
+	own, limited := p.seal()
+	return own == seal || !limited
 }
 
 // digest identifies p's commands, whatever the case of their names.

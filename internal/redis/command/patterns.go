@@ -80,6 +80,22 @@ func (p KeyPatterns) Of(user string) KeyPatterns {
 	return append(slices.Clip(p), []byte(nameMark+user))
 }
 
+// signedMark begins the source of a script whose user has no patterns, if their name comes before it.
+const signedMark = "\x00user"
+
+// Sign is Of and Bind for such a user, who may have patterns by the time of a repeat.
+func Sign(user string, source []byte) []byte {
+	return append(appendField([]byte(signedMark), []byte(nameMark+user)), source...)
+}
+
+func cutSignature(word []byte) (name, rest []byte) {
+	rest, signed := bytes.CutPrefix(word, []byte(signedMark))
+	if length, size := binary.Uvarint(rest); !signed || size <= 0 || length > uint64(len(rest)-size) {
+		return nil, word
+	}
+	return cutField(rest)
+}
+
 // Check returns the error for a command of the right arity that reaches beyond the patterns. It cannot
 // know which keys a script will use: see Bind.
 func (p KeyPatterns) Check(spec *Spec, args [][]byte) error {
@@ -127,6 +143,7 @@ func (p KeyPatterns) Bind(source []byte) []byte {
 
 // Unbind undoes Bind, and unpacks the source. It leaves any other word as it is.
 func Unbind(word []byte) (source []byte, _ KeyPatterns) {
+	_, word = cutSignature(word)
 	word, patterns := cutPatterns(word)
 	return script.Unpack(word), patterns
 }

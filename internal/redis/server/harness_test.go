@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/core/lane"
 	"github.com/homestead-db/homestead/internal/redis/admission"
@@ -127,7 +128,7 @@ func (b *fakeBackend) run(c *call.Call) {
 	var tx store.Tx
 	var effects []byte
 	var err error
-	env := command.Env{Partition: c.Partition, NowMillis: 1, Seed: uint64(b.position) + 1}
+	env := command.Env{Partition: c.Partition, NowMillis: 1, Seed: uint64(b.position) + 1, Format: wire.Newest}
 	env.Outdated = slices.ContainsFunc(c.Program.Watches, func(w command.Watch) bool { return b.removed[command.KeyHash(w.Key)] > w.Since })
 	switch c.Kind {
 	case call.Home, call.Move:

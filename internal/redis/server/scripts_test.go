@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"testing"
 
 	"github.com/homestead-db/homestead/internal/base/wire"
@@ -79,4 +80,22 @@ func TestScriptsStreamsAndWaitsNeedFormat6(t *testing.T) {
 	for _, request := range []string{"EVAL return 0", "EVAL_RO return 0", "XADD x * f v", "XLEN x", "BLPOP a 0", "HS.DO x RUN 2 XLEN x"} {
 		p.play(request + " -> -ERR … is off until the cluster's upgrade is finished…")
 	}
+}
+
+func TestASealedReplyStaysItsUsersWhenTheyGetPatterns(t *testing.T) {
+	const debit = "HS.DO {a} ONCE id RUN 4 EVAL return(redis.call('decr','{a}undeclared')) 1 {a} -> "
+	hash, err := access.HashAtCost("secret", 1)
+	must(t, err)
+	var backend Backend
+	as := func(name string, keys ...[]byte) *peer {
+		p := startRig(t, func(o *Options, _ *limits) {
+			backend = cmp.Or(backend, o.Backend)
+			o.Backend, o.Users = backend, usersOf(t, access.User{Name: name, PasswordHashes: []string{hash}, Right: access.Write, Keys: keys})
+		}).dial()
+		p.play("AUTH " + name + " secret -> OK\nHS.CLIENT STORED ON -> OK")
+		return p
+	}
+	as("shop").play(debit + "[… [-1]]")
+	as("shop", []byte("{a}")).play(debit + "[… [-1]]")
+	as("other", []byte("{a}")).play(debit + "-NOPERM These commands have already run…")
 }
