@@ -3,6 +3,7 @@ package restore
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -46,12 +47,19 @@ func (s *sender) put(p *archive.Partition, nonce uint64, resumes bool) error {
 	pieces := u.pieces(pieceBytes, pieceWrites)
 	fenced := s.fences && (len(pieces) > 1 || p.Fenced())
 	var stages [][]load.Command
+	step := command.LoadPut
 	if fenced {
-		stages = append(stages, []load.Command{once(u, u.step(nonce, command.LoadFence, []byte("*")))}) // a late repeat would stay for good
+		opening := []load.Command{u.step(nonce, command.LoadVacant, []byte("*")), u.step(nonce, command.LoadFence, []byte("*"))}
+		if resumes { // any keys may be an earlier run's
+			opening = opening[1:]
+		}
+		stages = append(stages, []load.Command{once(u, opening...)}) // a late repeat would stay for good
+	} else if s.fences {
+		step = command.LoadFill
 	}
 	var first, closing []load.Command
 	for _, piece := range pieces {
-		if write := u.step(nonce, command.LoadPut, piece.effects); !piece.closes {
+		if write := u.step(nonce, step, piece.effects); !piece.closes {
 			first = append(first, write)
 		} else if closing = append(closing, write); len(closing) == maxWaiting {
 			stages, first, closing = append(stages, first, closing), nil, nil
@@ -100,6 +108,8 @@ func (s *sender) sendStages(to *load.Server, name []byte, stages [][]load.Comman
 func unlessErased(reply *redis.Cmd) error {
 	if redis.HasErrorPrefix(reply.Err(), command.LoadErasedCode) || redis.HasErrorPrefix(reply.Err(), "ONCE id was already used") {
 		return nil
+	} else if redis.HasErrorPrefix(reply.Err(), command.LoadExistsCode) {
+		return errors.New("a client has written keys of this partition, which the restore would overwrite: keep clients away, and delete those keys")
 	}
 	return reply.Err()
 }

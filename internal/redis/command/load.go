@@ -25,6 +25,8 @@ const (
 	LoadPut = "put"
 	// LoadAdd is LoadPut, but fails if one of the keys exists.
 	LoadAdd = "add"
+	// LoadFill is LoadAdd, but may be repeated: it fails only if a key has another record.
+	LoadFill = "fill"
 	// LoadClear deletes the keys that match a pattern, or many of them, and replies 1 if any are left.
 	LoadClear = "clear"
 	// LoadVacant fails if a key matches a pattern.
@@ -76,8 +78,8 @@ func load(r *Runner, args [][]byte) error {
 		return errLoadLate
 	case r.erasedAt() > erasedAt:
 		return errLoadErased
-	case is(step, LoadPut), is(step, LoadAdd):
-		return r.loadPuts(data, nonce, is(step, LoadPut))
+	case is(step, LoadPut), is(step, LoadAdd), is(step, LoadFill):
+		return r.loadPuts(data, nonce, step)
 	case is(step, LoadClear), is(step, LoadVacant):
 		return r.loadClear(data, is(step, LoadVacant))
 	case is(step, LoadFence):
@@ -112,7 +114,7 @@ func (r *Runner) loadClear(pattern []byte, onlyCheck bool) error {
 	return r.count(1)
 }
 
-func (r *Runner) loadPuts(effects []byte, nonce uint64, overwrite bool) error {
+func (r *Runner) loadPuts(effects []byte, nonce uint64, step []byte) error {
 	if !store.WellFormed(effects) {
 		return errLoadMalformed
 	}
@@ -125,7 +127,7 @@ func (r *Runner) loadPuts(effects []byte, nonce uint64, overwrite bool) error {
 		case !w.Put || w.Slot != slot || store.Unfit(w.Value):
 			return errLoadMalformed
 		case w.Space == store.Records || w.Space == store.History:
-			if id, err := r.loadRecord(w, renew, overwrite); err != nil {
+			if id, err := r.loadRecord(w, renew, step); err != nil {
 				return err
 			} else if id != 0 {
 				records = append(records, id)
@@ -160,7 +162,7 @@ func (r *Runner) loadPuts(effects []byte, nonce uint64, overwrite bool) error {
 }
 
 // loadRecord saves a key as any write would, which picks its tier and indexes its deadline. It returns its members' id, if any.
-func (r *Runner) loadRecord(w store.Write, renew func(id uint64) uint64, overwrite bool) (id uint64, _ error) {
+func (r *Runner) loadRecord(w store.Write, renew func(id uint64) uint64, step []byte) (id uint64, _ error) {
 	var c record
 	if len(w.Key) < hashBytes || !c.parse(w.Value) || !r.env.holds(w.Key[hashBytes:]) {
 		return 0, errLoadMalformed
@@ -169,7 +171,7 @@ func (r *Runner) loadRecord(w store.Write, renew func(id uint64) uint64, overwri
 		c.id, c.salt = renew(c.id), (&object{record: c}).seed()
 	}
 	o := r.openToRemove(w.Key[hashBytes:])
-	if o.exists && !overwrite || o.fed {
+	if o.fed || o.exists && !is(step, LoadPut) && (is(step, LoadAdd) || !sameValue(o.record, c)) {
 		return 0, errLoadExists
 	} else if o.id == c.id { // a repeat, whose members stay
 		o.id = 0
@@ -178,6 +180,11 @@ func (r *Runner) loadRecord(w store.Write, renew func(id uint64) uint64, overwri
 	o.record = c
 	r.closeObjects()
 	return c.id, nil
+}
+
+func sameValue(a, b record) bool {
+	a.version, a.changes = b.version, b.changes
+	return bytes.Equal(a.append(nil), b.append(nil))
 }
 
 // Matches reports whether a key matches a pattern of SCAN.

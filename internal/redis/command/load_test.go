@@ -41,18 +41,21 @@ func TestLoadsMayComeInAnyOrderAndTwice(t *testing.T) {
 		n := fmt.Sprint(i)
 		source.words("HSET", "{p}hash", n, n)
 		source.words("ZADD", "{p}ranks", n, n)
+		source.words("SADD", "{p}set", n)
+		source.words("XADD", "{p}stream", "*", n, n)
 		source.words("RPUSH", "{p}list", strings.Repeat(n, 50))
 		source.words("APPEND", "{p}text", strings.Repeat(n, 500))
 	}
 	source.words("SET", "{p}order", strings.Repeat("x", 600))
+	source.words("SET", "{p}photo", strings.Repeat("x", 90_000))
 	source.words("EXPIRE", "{p}hash", "100")
 	pieces := source.loadable()
 	backward := slices.Clone(pieces)
 	slices.Reverse(backward)
-	for nonce, order := range [][][]byte{slices.Concat(backward, pieces), slices.Concat(pieces, backward)} {
+	for nonce, order := range slices.Repeat([][][]byte{slices.Concat(backward, pieces), slices.Concat(pieces, backward)}, 2) {
 		target.words("HS.LOAD", "{p}", "0", "0", LoadClear, "*")
 		for _, piece := range order {
-			if reply := target.words("HS.LOAD", "{p}", fmt.Sprint(nonce), "0", LoadPut, piece); reply != "+OK\r\n" {
+			if reply := target.words("HS.LOAD", "{p}", fmt.Sprint(nonce), "0", []string{LoadPut, LoadFill}[nonce/2], piece); reply != "+OK\r\n" {
 				t.Fatalf("a load gives %q", reply)
 			}
 		}
