@@ -45,6 +45,18 @@ func TestErasingAReceiverHasItsSendersShardPurge(t *testing.T) {
 	expectPurge(false, "once a later send is settled")
 }
 
+func TestErasingAReceiverPurgesASendThatWasRestoredAfterItHadRun(t *testing.T) {
+	sender, receiver := newHome(t), newReceiver(t)
+	sender.expect(program(Atomic, "hs.send set {q} secret"), "*1 +OK")
+	sends := sender.outbox()
+	receiver.deliverAll(sends)
+	receiver.env.Shards, sends[0].Restored = 64, true
+	receiver.deliverAll(sends)
+	if receiver.check("hs.erase {q}", ":1"); len(receiver.outbox()) != 1 {
+		t.Error("the sender's shard is not told")
+	}
+}
+
 func TestErasingAReceiverPurgesASendThatAnEarlierReleaseDelivered(t *testing.T) {
 	sender, receiver := newHome(t), newReceiver(t)
 	sender.expect(program(Atomic, "hs.send set {q} secret"), "*1 +OK")

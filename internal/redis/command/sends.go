@@ -137,9 +137,11 @@ func (r *Runner) deliver(sends []event.Send, abandoned bool) *event.Receipt {
 		stored, _ := r.load(store.Members, r.receivedKey(s.From))
 		last, _ := binary.Uvarint(stored)
 		fresh, failed := r.refusal == nil && s.Number > last, false
+		if fresh || s.Restored { // which may have run in the cluster that was backed up
+			r.noteSender(s.From)
+		}
 		if fresh {
 			r.put(store.Members, r.receivedKey(s.From), binary.AppendUvarint(r.digits[:0], s.Number))
-			r.noteSender(s.From)
 			failed = r.receive(s, receipt.Done == 0, abandoned)
 		}
 		if r.refusal != nil {
