@@ -24,7 +24,7 @@ GETSET %S %m; GETDEL %S; GETEX %S PX %t; GETEX %S PERSIST; APPEND %S %m; SETRANG
 SETBIT %S %n 1; BITFIELD %S INCRBY u8 %n 3; BITOP XOR %S %S %S; PFADD %P %m; PFCOUNT %P; PFMERGE %P %P
 DEL %K; UNLINK %K; PEXPIRE %K %t; PERSIST %K; RENAME %K %K; RENAMENX %K %K; COPY %K %K REPLACE; COPY %K %K DB 1; MOVE %K 1; SORT %L ALPHA STORE %L
 HSET %H %m %n; HSET %H %m %m %m %n; HSETNX %H %m %n; HDEL %H %m; HINCRBY %H %m %n; HINCRBYFLOAT %H %m 1.5; HGETDEL %H FIELDS 1 %m
-HPEXPIRE %H 1 FIELDS 1 %m; HSETEX %H EX 3600 FIELDS 1 %m %n; HGETEX %H PERSIST FIELDS 1 %m; HPERSIST %H FIELDS 2 %m %m
+HPEXPIRE %H 1 FIELDS 1 %m; HSETEX %H PX %t FIELDS 1 %m %n; HGETEX %H PERSIST FIELDS 1 %m; HPERSIST %H FIELDS 2 %m %m
 LPUSH %L %m %m; RPUSH %L %m %n; RPUSHX %L %m; LPOP %L; RPOP %L 2; LSET %L 0 %m; LINSERT %L BEFORE %m %n; LREM %L 1 %m; LTRIM %L 0 %n
 LMOVE %L %L LEFT RIGHT; LMPOP 2 %L %L LEFT; BLPOP %L 0.001; BLMOVE %L %L RIGHT LEFT 0.001
 SADD %E %m %n; SADD %E %n; SREM %E %m; SPOP %E; SMOVE %E %E %m; SUNIONSTORE %E %E %E; SINTERSTORE %E %E %E; SDIFFSTORE %E %E %E
@@ -96,7 +96,9 @@ func (w world) keysAndValues(client *redis.Client, prefix string) map[string]str
 			case "set":
 				value = sorted(do("SMEMBERS", key), 1)
 			case "hash":
-				value = sorted(do("HGETALL", key), 2)
+				if value = sorted(do("HGETALL", key), 2); do("HLEN", key) == int64(0) { // as Valkey's COPY can make
+					continue
+				}
 			case "zset":
 				words := do("ZRANGE", key, 0, -1, "WITHSCORES").([]any)
 				for i := 1; i < len(words); i += 2 {
@@ -159,10 +161,6 @@ func TestAnImportFollowsRandomCommands(t *testing.T) {
 					words := randomWrite(random, prefix)
 					if err := m.source.Do(m.Context(), words...).Err(); !errors.As(err, new(redis.Error)) {
 						m.must(err)
-					}
-					if words[0] == "HPEXPIRE" { // Valkey mishandles a field that is overdue, so wait until it is deleted.
-						time.Sleep(3 * time.Millisecond)
-						m.expiringFields()
 					}
 				}
 			}

@@ -10,7 +10,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -509,12 +508,9 @@ func TestAnImportDoesNotHang(t *testing.T) {
 	}, "--cluster-enabled", "yes", "--repl-diskless-sync-delay", "0")
 
 	w.runMove("a walk outlasts the source's timeout", func(m *move) {
-		var tracked atomic.Bool
 		m.there("SET", "idle", 1)
 		m.interpose(func(words []string, reply string) string {
-			if slices.Contains(words, "tracking") {
-				tracked.Store(true)
-			} else if words[0] == "scan" && tracked.Load() {
+			if words[0] == "scan" {
 				time.Sleep(2500 * time.Millisecond)
 			}
 			return reply
@@ -545,9 +541,11 @@ func TestAnImportFinishesWhatPassesItsCheck(t *testing.T) {
 	w.runMove("keys are too large for a DUMP, and have their home in another region", func(m *move) {
 		m.eventually("a pin", func() error { return m.do(usEast, "HS.MOVE", "{wide}", usEast, "PIN").Err() })
 		m.script(`local text = string.rep('x', 190000)
-			for i = 1, 360 do redis.call('RPUSH', '{wide}list', i .. text) redis.call('XADD', '{wide}stream', i, 'f', text) end`)
+			for i = 1, 360 do redis.call('RPUSH', '{wide}list', i .. text) redis.call('XADD', '{wide}stream', i, 'f', text) end
+			for i = 1, 180 do redis.call('XADD', '{wide}distant', i, 'f', text) end`)
 		m.start().expect(true, equals)
 		m.expectHere(360, "LLEN", "{wide}list")
+		m.expectHere(180, "XLEN", "{wide}distant")
 		m.expectHere(360, "XLEN", "{wide}stream")
 	})
 
