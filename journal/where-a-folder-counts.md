@@ -59,7 +59,7 @@ The plan was to drop the saved addresses, and delete the guards on them. Neither
 
 ## What remains
 
-Put back the disks *and* the caches of all of a write's holders, on their own machines, and reboot. Every bit is then as if the write had never been made. The caches need not go back if the snapshots are from the nodes' latest run.
+Put back the disks *and* the caches of all of a write's holders, on their own machines, and reboot. Every bit is then as if the write had never been made. The caches need not go back if the snapshots are [from the last seconds](bug-snapshots-from-the-latest-run.md).
 
 The same goes for a cluster whose regions have all moved at once, on an order, and all return to the folders that it gave up. One that has moved without an order does notice its return. Both cases are [assumptions](../docs/promises.md#what-they-rest-on).
 
@@ -71,7 +71,7 @@ This was first made an assumption, and then a known issue, because waiting faile
 
 A recovery now waits for an emptied cell's folders unless some cell has kept serving: one that is neither in doubt nor awaits an endorsement. The first trial asked for `declare-lost` in every region. Only the empty region's folders can show the move, so one order there is enough, as it already was for a region that stays silent. The first trial also missed the case in which the old machines have not rebooted, which the model now covers by emptying one region of three.
 
-The rule first ran in every format, and then the saved clusters of earlier releases that lack a region's folders no longer opened without an order. It now begins with format 6. Folders that were left behind before the upgrade was finished are judged as their own release would have, and so still have the fault.
+For a while the rule began only with format 6, because the saved clusters of earlier releases that lack a region's folders no longer opened without an order. But folders that were left behind before an upgrade cannot know of it, so they [still served old data](bug-old-folders-beside-an-empty-region.md). The rule now runs in every format.
 
 The wait can be long, and a member that [stood aside for a loaded copy](bug-copy-loaded-in-doubt.md) came back after a few seconds without entries, which cost the others that copy. The waiting cell now logs a seal each second that changes nothing.
 

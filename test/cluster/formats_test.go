@@ -124,10 +124,11 @@ func TestFoldersOfEarlierVersionsOpen(t *testing.T) {
 		t.Run(filepath.Base(path), func(t *testing.T) {
 			dir := unpack(t, path)
 			founded := foundingOf(t, dir)
-			w := startWith(t, dev.Options{Dir: dir})
 			release, amid, _ := strings.Cut(strings.TrimSuffix(filepath.Base(path), ".zip"), "-")
+			emptied := unlessMoved(release, map[string]string{"copy": euWest, "order": euWest, "rebuild": euWest}[amid]) // which had yet to recover
+			w := startWith(t, dev.Options{Dir: dir, Emptied: emptied})
 			w.expectFoldersUsed(release, amid)
-			w.expectFounding(founded, release)
+			w.expectFounding(founded, release, emptied)
 			switch amid {
 			case "load":
 				w.expectPurchasesKept(filepath.Join(dir, fixtureBuyers))
@@ -163,8 +164,8 @@ func TestFoldersOfEarlierVersionsOpenBesideEmptyOnes(t *testing.T) {
 				}
 			}
 			founded := foundingOf(t, dir)
-			w := startWith(t, dev.Options{Dir: dir})
-			w.expectFounding(founded, release)
+			w := startWith(t, dev.Options{Dir: dir, Emptied: unlessMoved(release, usWest)})
+			w.expectFounding(founded, release, usWest)
 			w.expectFixtureData()
 			w.expectReceiptsHonoured(filepath.Join(dir, fixtureReceipts), release)
 		})
@@ -201,14 +202,22 @@ func foundingOf(t *testing.T, dir string) string {
 // all regions, they then need an order, which ends older sessions.
 func notesItsPlace(release string) bool { return release >= "v0.7.0" }
 
-// expectFounding shows that no other order was needed. A dev cluster gives one if it is asked to.
-func (w world) expectFounding(id, release string) {
+// unlessMoved returns a region that has no data, if it is the only one to need an order.
+func unlessMoved(release, emptied string) string {
+	if notesItsPlace(release) {
+		return ""
+	}
+	return emptied
+}
+
+// expectFounding shows that no other order was needed, except in a region that has no data. A dev cluster gives one if it is asked to.
+func (w world) expectFounding(id, release, emptied string) {
 	for _, n := range w.cluster.Nodes {
 		if saved, err := os.ReadFile(filepath.Join(n.Dir, "founding")); !strings.Contains(string(saved), id) {
 			w.Errorf("the founding of %s is %q, %v", n.Name, saved, err)
 		}
 		log := w.logOf(n.Name)
-		if notesItsPlace(release) {
+		if notesItsPlace(release) || n.Region == emptied {
 			log = strings.ReplaceAll(log, "an operator has declared a node's former folders lost", "")
 		}
 		if strings.Contains(log, "an operator has declared") {

@@ -46,6 +46,8 @@ type Options struct {
 	Workload *workload.Workload
 	Binary   string    // runs the nodes; this program by default
 	Log      io.Writer // told of slow starts and of nodes that exit
+	// Emptied names a region that is known to have lost its data, and so is declared lost as soon as it waits for that.
+	Emptied string
 }
 
 // A Cluster supervises the nodes. It never restarts one unless asked to.
@@ -143,7 +145,7 @@ func (c *Cluster) start(ctx context.Context, o Options) (err error) {
 	if err := c.listen(); err != nil {
 		return err
 	}
-	if err := c.awaitReady(ctx); err != nil {
+	if err := c.awaitReady(ctx, o.Emptied); err != nil {
 		return err
 	}
 	c.mu.Lock()

@@ -25,7 +25,7 @@ const (
 
 // awaitReady waits until each node has said that it is ready, and founds the cluster if one asks.
 // A dev cluster has no folders but those in its own. So if it waits for others, that has been moved or copied.
-func (c *Cluster) awaitReady(ctx context.Context) error {
+func (c *Cluster) awaitReady(ctx context.Context, emptied string) error {
 	ctx, cancel := context.WithTimeout(ctx, readyTimeout)
 	defer cancel()
 	progress := time.NewTicker(progressInterval)
@@ -45,8 +45,8 @@ func (c *Cluster) awaitReady(ctx context.Context) error {
 			}
 			if !c.awaitsFolders(ctx, why) {
 				lastOtherwise = time.Now()
-			} else if time.Since(lastOtherwise) >= movedAfter {
-				c.confirmMove(ctx)
+			} else if emptied != "" || time.Since(lastOtherwise) >= movedAfter {
+				c.confirmMove(ctx, emptied)
 			}
 			select {
 			case <-ctx.Done():
@@ -74,10 +74,11 @@ func (c *Cluster) awaitsFolders(ctx context.Context, why error) bool {
 // also end by itself, as a recovery hears from the last region or finishes a copy.
 const movedAfter = 10 * time.Second
 
-func (c *Cluster) confirmMove(ctx context.Context) {
+// confirmMove gives the order to one region, or else to all.
+func (c *Cluster) confirmMove(ctx context.Context, region string) {
 	told := map[string]bool{}
 	for _, n := range c.Manifest().Nodes {
-		if !told[n.Region] {
+		if !told[n.Region] && (region == "" || n.Region == region) {
 			told[n.Region] = true
 			_ = n.order(ctx, "LOST", "region:"+n.Region) // which fails where no shard is waiting
 		}

@@ -259,36 +259,63 @@ func TestFoldersThatWereGivenUpServeNothingOldBesideAnEmptiedRegion(t *testing.T
 	l.regions = 3
 	for _, marked := range []int{0, 3, 6} {
 		playUnwatched(t, l, func(w *world) {
-			m, partition := w.unattendedMounts(), w.homed(usWest, "user")
-			moved, last, first := slices.Concat(w.nodesIn(usWest), w.nodesIn(usEast)), w.nodesIn(euWest), map[*process]*marks.Table{}
-			for _, p := range moved[:marked] {
-				first[p] = p.marks
-			}
-			m.apart = true
-			m.clone(moved...)
-			m.swap(moved...)()
-			w.expectWaitFor(partition, moved...)
-			for _, region := range regions(usWest, usEast) {
-				w.insist(region, call.DeclareLost, region)
-			}
-			w.expectNext(usWest, partition, 0)
-			m.settle()
-
-			restart := m.swap(w.nodes()...)
-			for _, p := range moved {
-				p.marks = first[p]
-			}
-			restart()
-			w.run(8 * second)
-			w.expectNothingOld(partition)
-			w.expectWaitFor(partition, last...)
-			m.swap(w.nodes()...)()
-			w.expectNext(usWest, partition, 1)
+			w.returnBesideAnEmptiedRegion(marked, func() {})
 		})
 	}
 }
 
-// That wait begins with format 6, which an upgraded cluster's founding does not name. The emptied region has to hear of it.
+// The folders that return know nothing of the upgrade.
+func TestFoldersFromBeforeAnUpgradeServeNothingOldBesideAnEmptiedRegion(t *testing.T) {
+	t.Parallel()
+	l := referenceLayout()
+	l.regions = 3
+	for seed, marked := range []int{0, 3, 6} {
+		w := newWorld(newRandom(uint64(seed)), l, flaggedTrace())
+		w.outdated, w.watch.stopped = 5, true
+		if err := w.attempt(func() {
+			w.await(recoveryTime, w.unsettled)
+			w.run(2 * second)
+			w.returnBesideAnEmptiedRegion(marked, func() {
+				w.finishUpgrade()
+				w.run(10 * second)
+				w.expectSeen("the format has risen")
+			})
+		}); err != nil {
+			t.Fatalf("with %d marks: %v", marked, err)
+		}
+	}
+}
+
+// returnBesideAnEmptiedRegion moves two regions of three on an order. Some of their first machines keep their marks.
+func (w *world) returnBesideAnEmptiedRegion(marked int, meanwhile func()) {
+	m, partition := w.unattendedMounts(), w.homed(usWest, "user")
+	moved, last, first := slices.Concat(w.nodesIn(usWest), w.nodesIn(usEast)), w.nodesIn(euWest), map[*process]*marks.Table{}
+	for _, p := range moved[:marked] {
+		first[p] = p.marks
+	}
+	m.apart = true
+	m.clone(moved...)
+	m.swap(moved...)()
+	w.expectWaitFor(partition, moved...)
+	for _, region := range regions(usWest, usEast) {
+		w.insist(region, call.DeclareLost, region)
+	}
+	w.expectNext(usWest, partition, 0)
+	meanwhile()
+	m.settle()
+
+	restart := all(w.kill(others(w.processes, w.nodes()...)...), m.swap(w.nodes()...))
+	for _, p := range moved {
+		p.marks = first[p]
+	}
+	restart()
+	w.run(8 * second)
+	w.expectNothingOld(partition)
+	w.expectWaitFor(partition, last...)
+	m.swap(w.nodes()...)()
+	w.expectNext(usWest, partition, 1)
+}
+
 func TestAnUpgradedClusterWaitsForAnEmptiedRegionToo(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(4) {
@@ -308,4 +335,13 @@ func TestAnUpgradedClusterWaitsForAnEmptiedRegionToo(t *testing.T) {
 			t.Fatalf("seed %d: %v", seed, err)
 		}
 	}
+}
+
+func TestALostRegionNeedsNobodyIfEachOtherKeepsANodeRunning(t *testing.T) {
+	t.Parallel()
+	playBug(t, "two-restarts-count-as-all", referenceLayout(), "no write is taken", func(w *world) {
+		w.unattended = true
+		all(w.wipe(w.nodesIn(euNorth)...), w.kill(others(w.nodes(), w.nth(2)...)...))()
+		w.expectNext(usWest, w.homed(usWest, "user"), 0)
+	})
 }

@@ -126,16 +126,15 @@ func (s *past) exchange(via, out, in *process, patience time.Duration) (done boo
 	return done
 }
 
-// readmit replaces a member that has died, and then gives it its place back on another site. Some are paused for that.
-func (s *past) readmit(p *process, next func(*process) site, meanwhile func(spare *process), paused ...*process) {
-	region := p.node.Region
-	via, spare := others(s.voters(region), append(paused, p)...)[0], others(s.nodesIn(region), s.voters(region)...)[0]
+// expel replaces a member that has died, and starts it on another site. It returns what gives that
+// its place back, and reports whether that was done in some time.
+func (s *past) expel(p, via *process, next func(*process) site, meanwhile func(spare *process)) (readmit func(patience time.Duration) bool) {
+	spare := others(s.nodesIn(p.node.Region), s.voters(p.node.Region)...)[0]
 	s.reboot(p)
 	s.expect(s.exchange(via, p, spare, recoveryTime), "%s was not replaced", p.node.Name)
 	s.moveOn(next, p)
 	meanwhile(spare)
-	s.pause(paused...)
-	s.expect(s.exchange(via, spare, p, 8*second) || len(paused) > 0, "%s was not readmitted", p.node.Name)
+	return func(patience time.Duration) bool { return s.exchange(via, spare, p, patience) }
 }
 
 // hide confirms a write that only some nodes have. The power then fails, and they start on other sites.
@@ -226,11 +225,13 @@ func (s *past) firstOrEmpty(p *process) site {
 func TestAReadmittedNodesNewFolderOutranksItsOldOnes(t *testing.T) {
 	t.Parallel()
 	playPast(t, 2, func(s *past, west, east []*process) {
-		for _, p := range []*process{west[2], east[2]} {
+		for _, cell := range [][]*process{west, east} {
+			p := cell[2]
 			s.moveOn((*process).emptied, p)
 			s.moveOn((*process).emptied, p)
 			s.sites[p] = nil
-			s.readmit(p, s.anew, func(spare *process) { s.moveOn((*process).emptied, spare) })
+			readmit := s.expel(p, cell[0], s.anew, func(spare *process) { s.moveOn((*process).emptied, spare) })
+			s.expect(readmit(recoveryTime), "it was not readmitted")
 		}
 		s.hide(s.firstOrEmpty, west[0], west[2], east[0], east[2])
 	})
@@ -239,8 +240,9 @@ func TestAReadmittedNodesNewFolderOutranksItsOldOnes(t *testing.T) {
 func TestNoLearnerVotesUntilAllWhoStayKnowItsFolder(t *testing.T) {
 	t.Parallel()
 	playPast(t, 2, func(s *past, west, _ []*process) {
-		s.readmit(west[2], s.anew, func(*process) {}, west[1])
-		s.expect(!west[2].votes(), "it was promoted while a member was paused")
+		readmit := s.expel(west[2], west[0], s.anew, func(*process) {})
+		s.pause(west[1])
+		s.expect(!readmit(8*second) && !west[2].votes(), "it was promoted while a member was paused")
 		s.endFaults()
 		s.until("its promotion", west[2].votes)
 	})
@@ -455,27 +457,25 @@ func (s *past) drawEpisode() {
 	fresh := func() func(*process) site { return pick(s.random, (*process).emptied, s.anew) }
 	copies := (*process).emptied
 	for range 1 + s.random.IntN(4) {
-		switch s.confirm(); s.random.IntN(4) {
+		switch s.confirm(); s.random.IntN(3) {
 		case 0:
 			s.moveOn(fresh(), pair(pick(s.random, 0, 0, 1, 2))...)
 		case 1:
 			s.run(s.between(0, second))
 			copies = s.snapshot()
-		case 2:
+		default:
 			pick(s.random, stops...)(s.world, pick(s.random, pair(0), s.nodes())...)()
 			s.settle()
-		default:
-			next, meanwhile := fresh(), pick(s.random, func(*process) {}, func(spare *process) { s.moveOn(fresh(), spare) })
-			for _, p := range pair(0) {
-				s.readmit(p, next, meanwhile)
-			}
 		}
 	}
 	if s.chance(0.3) {
 		s.drawOrder(pick(s.random, copies, (*process).emptied))
 		return
 	}
-	age, damage, both := s.random.IntN(3), s.chance(0.4), s.chance(0.3)
+	if s.chance(0.5) {
+		s.drawReadmission(fresh(), west, east)
+	}
+	age, damage, both := pick(s.random, 0, 0, 1, 2, 9), s.chance(0.4), s.chance(0.3)
 	s.hide(func(p *process) site {
 		sites := s.sites[p]
 		if len(sites) == 0 || !both && !slices.Contains(pair(0), p) {
@@ -508,4 +508,25 @@ func (s *past) drawOrder(instead func(*process) site) {
 	s.confirm()
 	s.await(recoveryTime, s.unplaced)
 	s.settle()
+}
+
+// drawReadmission has each cell's first member leave and return. Its last may be paused, for as long as the move goes on without it.
+func (s *past) drawReadmission(next func(*process) site, cells ...[]*process) {
+	meanwhile, pausing := pick(s.random, func(*process) {}, func(spare *process) { s.moveOn(next, spare) }), s.chance(0.5)
+	var readmit []func(time.Duration) bool
+	disks := s.random.IntN(3) // that it has had before
+	for _, cell := range cells {
+		for range disks {
+			s.moveOn(next, cell[0])
+		}
+		readmit = append(readmit, s.expel(cell[0], cell[1], pick(s.random, next, s.anew), meanwhile))
+	}
+	for i, cell := range cells {
+		if pausing {
+			if resume := s.pause(cell[2]); !readmit[i](8 * second) {
+				resume()
+			}
+		}
+		s.expect(readmit[i](recoveryTime), "%s was not readmitted", cell[0].node.Name)
+	}
 }
