@@ -108,19 +108,24 @@ func IsSealed(reply []byte) bool { return string(reply) == "-"+string(errSealed)
 
 // seal returns that of the program's user, and whether they have patterns.
 func (p *Program) seal() (seal uint64, limited bool) {
-	var name []byte
-	for _, args := range p.Commands {
-		if len(args) < 2 || !is(args[0], "eval") && !is(args[0], "eval_ro") {
-			continue
-		}
-		_, patterns := cutPatterns(args[1])
-		if name, _ = cutSignature(args[1]); len(patterns) > 0 {
-			name = patterns[len(patterns)-1] // see KeyPatterns.Of
-		}
-		limited = patterns != nil
-		break
-	}
+	name, limited := p.user()
 	return xxhash.Sum64(name)&sealMask | 1, limited
+}
+
+// user returns the name that a script or a scan carries, if any does. See KeyPatterns.Of.
+func (p *Program) user() (name []byte, limited bool) {
+	for _, args := range p.Commands {
+		for i, word := range args {
+			if isScript := i == 1 && (is(args[0], "eval") || is(args[0], "eval_ro")); !isScript && !isScanPattern(args, i) {
+				continue
+			} else if _, patterns := cutPatterns(word); len(patterns) > 0 {
+				return patterns[len(patterns)-1], true
+			} else if signed, _ := cutSignature(word); isScript {
+				name = signed
+			}
+		}
+	}
+	return name, false
 }
 
 func (p *Program) opens(seal uint64) bool {

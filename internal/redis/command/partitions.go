@@ -25,6 +25,7 @@ func scanPartition(r *Runner, args [][]byte) error {
 	if s.scanOptions, err = parseScanOptions(args[3:], noKind); err != nil || !r.mayScan() {
 		return err
 	}
+	r.undeclared = true
 	start, end, found := len(r.out), s.visitTiers(r, r.tx), 0
 	for _, v := range s.visits {
 		if v.hash < end && r.env.holds(v.key) && s.wants(r, &v) && (v.deadline == 0 || r.versionOf(v.key) != 0) {

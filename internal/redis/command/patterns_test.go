@@ -68,3 +68,16 @@ func TestALimitedUserGetsNoStoredReplyFromOthersKeys(t *testing.T) {
 	h.check("del {p}k", ":1")
 	expect("declared", "other", "{p}*", "{p}k", "*1 $1 8")
 }
+
+func TestALimitedUserGetsNoOtherUsersStoredScan(t *testing.T) {
+	h := newHome(t)
+	h.env.Format = sealsSince
+	for user, want := range map[string]string{"owner": "*1 *2 …", "other": "-NOPERM…"} {
+		first, repeat := program(Atomic, "hs.scan {p} 0 match *"), program(Atomic, "hs.scan {p} 0 match *")
+		first.Once, repeat.Once = []byte(user), []byte(user)
+		KeyPatterns{[]byte("*"), []byte("homestead:*")}.Of("owner").BindScan(first.Commands[0])
+		KeyPatterns{[]byte("*")}.Of(user).BindScan(repeat.Commands[0])
+		h.write(first)
+		h.expect(repeat, want)
+	}
+}

@@ -200,13 +200,16 @@ func (h *scriptHost) run(words [][]byte) error {
 		}
 	}
 	if r.remembering && !r.undeclared {
-		r.undeclared = spec.Name == "hs.scan" || slices.ContainsFunc(spec.Keys(words, nil), func(key []byte) bool {
+		r.undeclared = slices.ContainsFunc(spec.Keys(words, nil), func(key []byte) bool {
 			_, found := slices.BinarySearchFunc(h.declared, key, bytes.Compare)
 			return !found
 		})
 	}
 	return r.runCommand(words, false)
 }
+
+// locatingTime leaves the time for the real run.
+const locatingTime = 500 * time.Millisecond
 
 // A locator runs a script up to the first command that has a key.
 type locator struct {
@@ -234,8 +237,10 @@ func FirstKey(s *script.Script, args [][]byte, nowMillis int64, brief bool) (key
 	r.env.NowMillis, r.replyLimit = nowMillis, MaxReplyBytes
 	_, patterns := Unbind(args[1])
 	l := &locator{scriptHost: scriptHost{r: r, keys: patterns, writes: is(args[0], "eval")}}
-	if err = s.Run(script.Call{Host: l, Args: args[3:], Brief: brief, Patience: script.MaxWait}, func(*script.Reply) {}); errors.Is(err, script.ErrHost) {
+	if err = s.Run(script.Call{Host: l, Args: args[3:], Brief: brief, Time: locatingTime, Patience: script.MaxWait}, func(*script.Reply) {}); errors.Is(err, script.ErrHost) {
 		err = nil
+	} else if errors.Is(err, script.ErrTime) {
+		err = replyError("ERR script exceeds the limit of " + locatingTime.String() + " on time before its first key, and has written nothing; declare a key")
 	}
 	return l.key, err
 }

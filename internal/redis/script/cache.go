@@ -1,6 +1,10 @@
 package script
 
-import "sync"
+import (
+	"errors"
+	"sync"
+	"time"
+)
 
 // A Cache holds the scripts that were used last. It is safe for concurrent use, and its zero
 // value is empty.
@@ -48,22 +52,31 @@ func (c *Cache) find(in func(*generation) *Script) *Script {
 // compiling is held for a long source, which can take tens of megabytes to compile.
 var compiling = make(quota, 1)
 
+// compileTime includes the wait for that. Tests of other limits raise it.
+var compileTime = MaxTime
+
 // Load is Find, but compiles a script that is missing. Its error is a reply, code first.
 func (c *Cache) Load(source []byte) (s *Script, err error) {
 	if s = c.Find(source); s != nil {
 		return s, nil
 	}
+	deadline := time.Now().Add(compileTime)
 	if c == &Compiled && isLong(source) {
-		if !compiling.take(MaxWait) {
+		waits := compiling.full()
+		if !compiling.take(compileTime) {
 			return nil, ErrBusy
 		}
-		defer compiling.leave()
+		defer func() {
+			if compiling.leave(); waits && errors.Is(err, ErrTime) {
+				err = ErrBusy
+			}
+		}()
 		if s = c.Find(source); s != nil {
 			return s, nil
 		}
 	}
 	if c == &Compiled {
-		s, err = compile(string(source))
+		s, err = compileBy(string(source), deadline)
 	} else {
 		s, err = Compiled.Load(source)
 	}

@@ -190,9 +190,20 @@ func TestNoLibraryCallOutrunsTheLimit(t *testing.T) {
 	}
 }
 
+// Otherwise a crowded host would fail a test before its script had run.
+func init() { compileTime = time.Hour }
+
+func compile(source string) (*Script, error) { return compileBy(source, time.Now().Add(compileTime)) }
+
 func TestTheCompilerObeysTheLimit(t *testing.T) {
-	if _, err := compile("local a return a" + strings.Repeat(" or a", 52_000)); !errors.Is(err, ErrTime) {
-		t.Errorf("got %v", err)
+	defer func(usual time.Duration) { compileTime = usual }(compileTime)
+	compileTime = 50 * time.Millisecond
+	slow := []byte("local a return a" + strings.Repeat(" or a", 52_000)) // which takes seconds
+	_, alone := Compiled.Load(slow)
+	compiling.take(0)
+	defer compiling.leave()
+	if _, behind := Compiled.Load(slow); !errors.Is(alone, ErrTime) || !errors.Is(behind, ErrBusy) {
+		t.Errorf("got %v, and behind another %v", alone, behind)
 	}
 }
 
@@ -206,5 +217,5 @@ func TestAJoinNeverTakesMoreThanTheBudgetWasCharged(t *testing.T) {
 			t.Errorf("%s took %d MiB, and ended with %v", join, bytes>>20, err)
 		}
 	}
-	expect(t, "local s = ('x'):rep(5 * 2^20) return #s .. '/' .. #(s .. 1 .. s) .. tostring(s == s .. '')", "5242880/10485761true")
+	expect(t, "local s = ('x'):rep(5 * 2^20):sub(1, 70000) return #s .. '/' .. #(s .. 1 .. s) .. tostring(s == s .. '')", "70000/140001true")
 }

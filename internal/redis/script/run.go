@@ -1,6 +1,7 @@
 package script
 
 import (
+	"cmp"
 	"context"
 	_ "embed"
 	"errors"
@@ -75,6 +76,8 @@ type Call struct {
 	Seed uint64
 	// Brief lowers the limits to what others can wait for. A script that passes those is to be run again without.
 	Brief bool
+	// Time, unless zero, replaces MaxTime.
+	Time time.Duration
 	// Patience bounds each wait for other scripts. Zero is for a run that holds nobody up.
 	Patience time.Duration
 	// Partition, unless nil, says that a call which gets ErrBusy is made again, and tells it from others.
@@ -225,11 +228,12 @@ func (m *machine) run(s *Script, call Call) (took time.Duration, err error) {
 			err, m.spent = errFault(fault), true
 		}
 	}()
+	call.Time = cmp.Or(call.Time, MaxTime)
 	function, ok := m.functions[s]
 	if !ok {
 		code := s.code
 		if started := time.Now().Add(-call.spent); m.heapBytes == MaxHeapBytes {
-			code = s.largeCode(started.Add(MaxTime))
+			code = s.largeCode(started.Add(call.Time))
 			call.spent = time.Since(started)
 		}
 		if m.codeBytes += s.codeBytes; s.codeBytes > m.heapBytes/2 {
@@ -253,7 +257,7 @@ func (m *machine) run(s *Script, call Call) (took time.Duration, err error) {
 	if m.Brief {
 		m.timer.Reset(briefBackstop)
 	} else {
-		m.timer.Reset(MaxTime - call.spent)
+		m.timer.Reset(call.Time - call.spent)
 	}
 	err = m.state.CallDiscard(m.entry, function)
 	var failure *lua.Error
@@ -293,7 +297,7 @@ func (m *machine) stop(f lua.Frame, why error) {
 
 // tick stops a script that is out of time.
 func (m *machine) tick(f lua.Frame) {
-	if took := time.Since(m.started); took > MaxTime || m.Brief && took > briefTime {
+	if took := time.Since(m.started); took > m.Time || m.Brief && took > briefTime {
 		m.stop(f, ErrTime)
 	} else if took > shortTime {
 		m.prolong(f)
@@ -368,7 +372,7 @@ func (m *machine) guards() functions {
 			if isLong([]byte(source)) {
 				m.prolong(f)
 			}
-			code, err := compileMetered(stringArg(f, 1), source, m.heapBytes == MaxHeapBytes, m.started.Add(MaxTime))
+			code, err := compileMetered(stringArg(f, 1), source, m.heapBytes == MaxHeapBytes, m.started.Add(m.Time))
 			if m.tick(f); err != nil {
 				return f.ReturnValues(lua.Nil(), lua.String(err.Error()))
 			}

@@ -40,8 +40,8 @@ type Script struct {
 	overruns  overruns
 }
 
-// compile returns errors as a client sees them, code first.
-func compile(source string) (_ *Script, err error) {
+// compileBy returns errors as a client sees them, code first.
+func compileBy(source string, deadline time.Time) (_ *Script, err error) {
 	defer func() {
 		if fault := recover(); fault != nil {
 			err = errFault(fault)
@@ -55,7 +55,7 @@ func compile(source string) (_ *Script, err error) {
 	if err != nil {
 		return nil, err
 	}
-	if s.code, err = compileMetered("@"+sourceName, body, false, time.Now().Add(MaxTime)); errors.Is(err, ErrTime) {
+	if s.code, err = compileMetered("@"+sourceName, body, false, deadline); errors.Is(err, ErrTime) {
 		return nil, ErrTime
 	} else if err != nil {
 		return nil, fmt.Errorf("ERR Error compiling script (new function): %w", err)
