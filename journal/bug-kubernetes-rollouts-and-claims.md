@@ -10,4 +10,6 @@ Ordered pods would never start, as none is ready alone. A class that does not ex
 
 **Cost.** An operator evicts the pods after a change, and needs the right to create admission policies if nodes have zones.
 
+I had expected `rollingUpdate: null` to clear the old strategy. A model that tried to break the fix showed that a server-side apply leaves a defaulted field, and is then refused. So a running cluster needs one `kubectl patch` first: `upgrade/new_manifest_follows_an_earlier_one.py`.
+
 **Test.** `TestManifestsKeepTheQuorumAndTheZones`.
