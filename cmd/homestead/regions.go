@@ -268,6 +268,11 @@ func (c *regionChange) awaitBriefly(ctx context.Context, obstacle func() string)
 }
 
 func (c *regionChange) add(ctx context.Context) error {
+	if c.at(membership.Listed) {
+		if err := c.awaitBriefly(ctx, c.unready); err != nil {
+			return err
+		}
+	}
 	if err := c.introduce(ctx, func(string) bool { return true }); err != nil {
 		return err
 	}
@@ -275,11 +280,13 @@ func (c *regionChange) add(ctx context.Context) error {
 }
 
 // introduce has every node list a region that has had no order yet, and waits for some to report that.
-func (c *regionChange) introduce(ctx context.Context, awaited func(node string) bool) error {
+func (c *regionChange) introduce(ctx context.Context, awaited func(node string) bool) (err error) {
 	if c.region.Name != "" && !c.at(membership.Listed) {
 		return nil
 	}
-	if err := c.relistAll(ctx); err != nil {
+	if c.cluster, err = askCluster(ctx, c.options); err != nil || c.isIntroduced(awaited) {
+		return err
+	} else if err := c.relistAll(ctx); err != nil {
 		return err
 	} else if err := c.send(ctx, c.options.Addr, "LIST-REGION"); err != nil { // which may be a gateway's
 		return err
@@ -296,6 +303,10 @@ func (c *regionChange) introduce(ctx context.Context, awaited func(node string) 
 		}
 		return nil
 	})
+}
+
+func (c *regionChange) isIntroduced(awaited func(node string) bool) bool {
+	return c.region.Name != "" && !slices.ContainsFunc(c.region.Unlisting, awaited)
 }
 
 // takesPart reports whether a node is of a region that has been added.

@@ -1,7 +1,10 @@
 package main
 
 import (
+	"io"
 	"testing"
+
+	"github.com/redis/go-redis/v9"
 
 	"github.com/homestead-db/homestead/internal/base/membership"
 	"github.com/homestead-db/homestead/internal/core/directory"
@@ -17,5 +20,15 @@ func TestAnAdditionEndsOnlyOnceTheRegionOwnsItsLanes(t *testing.T) {
 		if err := c.remaining(membership.Member); (err == nil) != (owned == 2) {
 			t.Errorf("with %d of 2 lanes: %v", owned, err)
 		}
+	}
+}
+
+func TestARegionThatAllListIsGivenUpBesideANodeThatIsNotReady(t *testing.T) {
+	unready := status.Member{Name: "eu-3", Region: "eu", Addr: serveAdmin(t, map[string]any{"STATUS": status.Node{}, "PROBE": status.Probe{}})}
+	region := directory.RegionStatus{Name: "asia", Stage: membership.Listed.String(), Unlisting: []string{"asia-1"}}
+	addr := serveAdmin(t, map[string]any{"NODES": status.Roster{Regions: []string{"eu"}, Nodes: []status.Member{unready}, Whole: true}, "REMOVE-REGION": "OK"})
+	c := regionChange{name: "asia", region: region, detach: true, options: redis.Options{Addr: addr}, out: io.Discard, progress: io.Discard}
+	if err := c.remove(t.Context()); err != nil {
+		t.Error(err)
 	}
 }

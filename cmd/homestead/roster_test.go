@@ -14,21 +14,21 @@ import (
 	"github.com/homestead-db/homestead/internal/node/status"
 )
 
-// serveRoster returns the address of a process that knows only HS.ADMIN NODES.
-func serveRoster(t *testing.T, roster status.Roster) string {
+// serveAdmin returns the address of a process that has an answer for some verbs of HS.ADMIN.
+func serveAdmin(t *testing.T, answers map[string]any) string {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { _ = listener.Close() })
-	text, _ := json.Marshal(roster)
 	go func() {
 		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
 			for lines := bufio.NewScanner(conn); lines.Scan(); {
-				switch strings.ToUpper(lines.Text()) {
-				case "NODES":
+				switch word := strings.ToUpper(lines.Text()); {
+				case answers[word] != nil:
+					text, _ := json.Marshal(answers[word])
 					_, _ = fmt.Fprintf(conn, "$%d\r\n%s\r\n", len(text), text)
-				case "HELLO", "CLIENT":
+				case word == "HELLO" || word == "CLIENT":
 					_, _ = fmt.Fprint(conn, "-ERR unknown command\r\n")
 				}
 			}
@@ -40,8 +40,8 @@ func serveRoster(t *testing.T, roster status.Roster) string {
 
 func TestTheRosterOfAGatewayGainsAnAddedRegion(t *testing.T) {
 	all := []string{"west", "asia"}
-	node := serveRoster(t, status.Roster{Cluster: "c", Regions: all, Whole: true})
-	gateway := serveRoster(t, status.Roster{Cluster: "c", Regions: all[:1], Nodes: []status.Member{{Addr: node}}})
+	node := serveAdmin(t, map[string]any{"NODES": status.Roster{Cluster: "c", Regions: all, Whole: true}})
+	gateway := serveAdmin(t, map[string]any{"NODES": status.Roster{Cluster: "c", Regions: all[:1], Nodes: []status.Member{{Addr: node}}}})
 	if roster, err := askRoster(t.Context(), redis.Options{Addr: gateway}); err != nil || !slices.Equal(roster.Regions, all) {
 		t.Errorf("the regions are %v (%v)", roster.Regions, err)
 	}
