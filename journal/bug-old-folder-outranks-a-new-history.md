@@ -28,6 +28,8 @@ A cell keeps the log whose last recovery has the highest generation. The new his
 
 Terms take two more bytes. A generation that follows the date has 18 random bits, and relies on the date for the rest. One that cannot keeps all 30.
 
+A generation that v0.7.0 forms amid an upgrade runs about an hour ahead, and one from a fast clock any amount. Until the date has caught up, only the notes and the refusal are left.
+
 ## Tests
 
 `TestFoldersThatWereGivenUpOutrankNobody`, `TestAFolderFromTheFutureReplacesNoWritesThatFollowedAnOrder`, the seeds of `TestAnyOldFoldersReturn`, and `folders/given_up_folder_outranks_new_writes.py`.

@@ -14,7 +14,9 @@ A replica took one shift for each run, which may last months.
 
 It takes one every second while its log grows, and every four seconds otherwise. Without the second rule, a snapshot of any age would pass if the power failed just after an idle shard's first write. A node that is stopping takes one with every append, so no snapshot passes after a clean stop.
 
-A roster that cannot be saved shows nothing of later snapshots. So after a reboot, a folder does not count if its roster is still unwritable. A roster also begins to save as soon as it can.
+A roster that cannot be saved shows nothing of later snapshots. So after a reboot, a folder does not count if its roster is still unwritable. A roster also begins to save as soon as it can, and status warns until then.
+
+A model that tested this found that a full disk passed the test of the cache, which wrote an empty file. A start now saves the roster itself. Without room it is overwritten in place, so a full disk neither hides a snapshot nor costs an order. The tests are `TestARosterThatTakesNoContentVouchesForNothing`, `folders/full_cache_lets_snapshots_pass.py` and `folders/read_only_cache_makes_a_power_cut_need_an_order.py`.
 
 ## Cost
 

@@ -26,7 +26,9 @@ A node may have no replica of the shard. It asks with two reads, as sessions fro
 
 ## Cost
 
-After an order, such as for a move of the whole cluster, objects from before it are the operator's to delete, and no erasure reaches them. Nothing can tell such a move from a copy.
+After an order, such as for a move of the whole cluster, objects from before it are the operator's to delete, and no erasure reaches them. Nothing can tell such a move from a copy. `purges_due` counts them.
+
+Status first said to delete them, as it does of data that was set aside. A model showed that a copy thus advised deleting the real cluster's history. The advice now says when to keep them: `storage/copy_advises_deleting_the_real_history.py`.
 
 ## What is left
 

@@ -108,11 +108,10 @@ func (n *node) listSpared(objects []string) {
 	}
 }
 
-// givenUp returns the folders of data that the node has set aside, and that file if it has one.
-func (n *node) givenUp() []string {
-	paths := n.store.GivenUp()
-	if len(n.store.Tier().Spared()) > 0 {
-		paths = append(paths, filepath.Join(n.config.Dir, sparedFile))
+// sparedList returns that file's path, if the node has one.
+func (n *node) sparedList() string {
+	if len(n.store.Tier().Spared()) == 0 {
+		return ""
 	}
-	return paths
+	return filepath.Join(n.config.Dir, sparedFile)
 }

@@ -32,7 +32,7 @@ func (n *node) status() status.Node {
 	if s.Disk = n.diskTrouble(); n.storeHangs() {
 		s.Waiting = append(s.Waiting, status.Wait{For: "the disk, which does not respond"})
 	} else if n.store != nil {
-		s.GivenUp = n.givenUp()
+		s.GivenUp, s.SparedList, s.Unnoted = n.store.GivenUp(), n.sparedList(), n.marks.Unnoted()
 	}
 	if err := n.transport.Refusal(); err != nil {
 		s.Refusal = fmt.Sprintf("a peer answers, but they cannot connect (compare their releases, certificates and cluster files, and check the MTU between them): %v", err)

@@ -84,7 +84,12 @@ func (o *Orders) Awaited() string {
 	if names == nil {
 		return ""
 	}
-	return fmt.Sprintf("word from %s on what the cell may have forgotten (start or reconnect what is silent, on its own folders, which loses nothing; %s)", strings.Join(names, " and "), strings.Join(orders, "; "))
+	remedy := "start or reconnect what is silent, on its own folders"
+	counting := o.Replicator.Membership().Counting()
+	if !o.Leader.Lanes().HasEntries() && slices.ContainsFunc(regions, func(r topology.Region) bool { return r != o.Region && !counting.Has(r) }) {
+		remedy = "volumes may not be mounted, as an added region gives no answer without its data: start every node on its own folders"
+	}
+	return fmt.Sprintf("word from %s on what the cell may have forgotten (%s, which loses nothing; %s)", strings.Join(names, " and "), remedy, strings.Join(orders, "; "))
 }
 
 // onceUpgraded is for a wait that v0.6.0 neither shows, nor takes an order for.

@@ -266,3 +266,19 @@ func TestOldDisksWaitForTheFoldersOfAnAddedRegion(t *testing.T) {
 		w.expectNext(usWest, partition, 1)
 	})
 }
+
+func TestStatusSuspectsTheVolumesOfAnAddedRegionThatGivesNoAnswer(t *testing.T) {
+	t.Parallel()
+	playUnwatched(t, growingLayout(), func(w *world) {
+		w.growAndWrite()
+		s := &past{mounts: w.unattendedMounts()}
+		w.giveRosters()
+		w.kill(w.nodes()...)()
+		s.settle()
+		w.kill(others(w.processes, w.nodes()...)...)
+		s.boot((*process).emptied, w.nodes()...)
+		w.run(8 * second)
+		waiting := w.leader(usWest).cells()[0].Status().Waiting
+		w.expect(strings.Contains(waiting, "volumes may not be mounted"), "status says: %s", waiting)
+	})
+}

@@ -403,6 +403,23 @@ func TestAfterASecondStartEmptyOnlyTheRegionThatReturnsStops(t *testing.T) {
 	}
 }
 
+// From 2038, a term has its highest bit set.
+func TestGenerationsFollowTheDateForDecades(t *testing.T) {
+	t.Parallel()
+	playPast(t, 2, func(s *past, west, east []*process) {
+		for _, p := range s.processes {
+			p.skew = 30 * 365 * 24 * time.Hour
+		}
+		s.reboot(s.processes...)()
+		s.settle()
+		s.confirm()
+		s.expect(west[0].cells()[0].Group().Term() >= 1<<63, "the terms are still low")
+		s.boot(s.giveUp(s.anew), west[2], east[2])
+		s.reboot(s.nodes()...)()
+		s.settle()
+	})
+}
+
 const stopsOnConflict = "stopping the replica, which leaves its data as it is"
 
 // The machines are new, and the old ones of one region had clocks that were years ahead.

@@ -72,6 +72,10 @@ type Node struct {
 	LimitsMet []string `json:"limits_met,omitempty"`
 	// GivenUp are the folders with data that it has set aside.
 	GivenUp []string `json:"given_up,omitempty"`
+	// SparedList is the file that lists the objects in the bucket which only other folders may need.
+	SparedList string `json:"spared_list,omitempty"`
+	// Unnoted says that it cannot note on its machine which folder it serves from.
+	Unnoted bool `json:"unnoted,omitempty"`
 	// Refusal says why a peer that it has just reached would not talk to it, or it to that peer.
 	Refusal string `json:"refusal,omitempty"`
 	// Backup is set if the node is to take backups, or knows of one that follows the cluster.
@@ -154,6 +158,8 @@ type NodeHealth struct {
 	Slow        string   `json:"slow,omitempty"`
 	LimitsMet   []string `json:"limits_met,omitempty"`
 	GivenUp     []string `json:"given_up,omitempty"`
+	SparedList  string   `json:"spared_list,omitempty"`
+	Unnoted     bool     `json:"unnoted,omitempty"`
 	Refusal     string   `json:"refusal,omitempty"`
 	Certificate string   `json:"certificate,omitempty"`
 	Reload      string   `json:"reload,omitempty"`
@@ -234,6 +240,7 @@ func summarizeRegion(name string, roster Roster, answers []Answer) Region {
 		}
 		s := answers[i].Status
 		node := NodeHealth{Member: member, Version: s.Version, Ready: s.Ready, Replicas: len(s.Cells), Waiting: s.Waiting}
+		node.SparedList, node.Unnoted = s.SparedList, s.Unnoted
 		node.GivenUp, node.Disk, node.Refusal, node.Certificate, node.Reload = s.GivenUp, s.Disk, s.Refusal, s.Certificate, s.Reload
 		node.Slow, node.LimitsMet = s.Slow, s.LimitsMet
 		if !s.Clock.Unknown || s.Refusal == "" { // or else that is why it hears no other clock

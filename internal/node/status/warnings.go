@@ -88,5 +88,9 @@ func (a *adviser) heedWarnings() {
 	having(slowDisk, func(n NodeHealth) string { return n.Slow }, "Fix or replace the slow disks of %s")
 	having("", func(n NodeHealth) string { return strings.Join(n.GivenUp, "") },
 		`Delete what %s set aside, or first read it as "Data that was given up" in docs/failures.md says`)
+	having("", func(n NodeHealth) string { return n.SparedList },
+		"Keep the objects listed by %s while any cluster that this one was copied from or to may run, or any old folder may return. Delete them after that")
+	a.about(a.namesOf(func(n NodeHealth) bool { return n.Unnoted }),
+		"Let %s write to the cache in $XDG_CACHE_HOME, which is full or read-only. Until then, their folders count as missing after a reboot")
 	having(starved, func(n NodeHealth) string { return n.Slow }, "Give %s more CPU time: raise their quota, or move other work away")
 }

@@ -1,10 +1,16 @@
 package marks
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
+	"maps"
 	"os"
+	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/homestead-db/homestead/internal/base/logpos"
@@ -33,6 +39,8 @@ type Roster struct {
 	saver   sync.WaitGroup
 	// stuck says that it could not be saved as it was opened, and so may lack any number of shifts.
 	stuck bool
+	// failing is about the last attempt.
+	failing atomic.Bool
 
 	mu     sync.Mutex
 	shifts map[post]provenance.StartNumber
@@ -56,7 +64,7 @@ func OpenRoster(folder, identity string, id uint64, failed func(error)) (*Roster
 		return r, err
 	}
 	saved, _ := os.ReadFile(path)
-	_, unnamed := fmt.Sscanf(string(saved), idLayout, &r.ID)
+	_, _ = fmt.Sscanf(string(saved), idLayout, &r.ID) // or else it keeps the given one
 	for line := range strings.Lines(string(saved)) {
 		var p post
 		var shift provenance.StartNumber
@@ -68,39 +76,56 @@ func OpenRoster(folder, identity string, id uint64, failed func(error)) (*Roster
 			r.terms[p] = term
 		}
 	}
-	if err = CheckNotes(folder); err == nil && unnamed != nil {
-		err = r.save(path) // before any folder notes the id
+	if err = CheckNotes(folder); err == nil {
+		err = r.save(path) // before any folder notes the id, and as nothing else shows that it can be saved
 	}
 	r.stuck, r.changed = err != nil, make(chan struct{}, 1)
+	r.failing.Store(r.stuck)
 	r.saver.Go(func() { r.keepSaving(folder, path, failed) })
 	return r, err
 }
 
 // keepSaving reports only the first of a series of failures.
 func (r *Roster) keepSaving(folder, path string, failed func(error)) {
-	failing := r.stuck
 	for range r.changed {
-		if failing && CheckNotes(folder) != nil {
+		if r.failing.Load() && CheckNotes(folder) != nil {
 			continue
 		}
 		err := r.save(path)
-		if err != nil && !failing {
+		if failing := r.failing.Swap(err != nil); err != nil && !failing {
 			failed(err)
 		}
-		failing = err != nil
 	}
 }
 
 func (r *Roster) save(path string) error {
 	content := fmt.Appendf(nil, idLayout, r.ID)
 	r.mu.Lock()
-	for p, shift := range r.shifts {
-		content = fmt.Appendf(content, rosterLayout, p.founding, p.shard, shift)
+	order := func(p, q post) int { return cmp.Or(cmp.Compare(p.founding, q.founding), cmp.Compare(p.shard, q.shard)) }
+	for _, p := range slices.SortedFunc(maps.Keys(r.shifts), order) {
+		content = fmt.Appendf(content, rosterLayout, p.founding, p.shard, r.shifts[p])
 		content = fmt.Appendf(content, termLayout, p.founding, p.shard, uint64(r.terms[p]))
 	}
 	r.mu.Unlock()
-	return writeNote(path, content)
+	err := writeNote(path, content)
+	if errors.Is(err, syscall.ENOSPC) && overwrite(path, content) == nil {
+		return nil
+	}
+	return err
 }
+
+// overwrite needs no room on most file systems. A roster's lines keep their places, so a torn write mixes only old ones and new.
+func overwrite(path string, content []byte) error {
+	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(content)
+	return errors.Join(err, file.Sync(), file.Close())
+}
+
+// Unnoted reports that the roster cannot be saved just now. Any goroutine may call it.
+func (t *Table) Unnoted() bool { return t.roster != nil && t.roster.failing.Load() }
 
 // close waits for the last save.
 func (r *Roster) close() {

@@ -82,6 +82,9 @@ func TestAFolderThatServedUnnotedIsAheadOfTheRoster(t *testing.T) {
 	if table.SetRoster(roster); !table.Supersedes(0, noted+1) {
 		t.Error("after a reboot, a roster that cannot be saved lets a folder pass")
 	}
+	if !table.Unnoted() {
+		t.Error("status would not warn of it")
+	}
 	if table.Store(0, provenance.AckWatermark{Trust: provenance.Unbroken}); table.Supersedes(0, noted+1) {
 		t.Error("it blames a folder although the machine has not rebooted")
 	}

@@ -389,7 +389,7 @@ func TestASweepSparesTheObjectsOfAFolderThatWasGivenUp(t *testing.T) {
 			t.Fatalf("%s has left %d of %d objects", node, x.objects(), all)
 		}
 	}
-	if spared := x.store.tier.Spared(); len(spared) != all || x.store.tier.PurgeDue() {
+	if spared := x.store.tier.Spared(); len(spared) != all || x.store.tier.PurgeDue() || x.store.PurgesDue() == 0 {
 		t.Errorf("of %d objects, it lists %v", all, spared)
 	}
 	x.disk = volume

@@ -91,7 +91,7 @@ func (s *Store) PurgesDue() (n int) {
 			n++
 		}
 	}
-	if s.tier != nil && s.tier.PurgeDue() {
+	if s.tier != nil && (s.tier.PurgeDue() || len(s.tier.Spared()) > 0) {
 		n++
 	}
 	return n
