@@ -10,7 +10,7 @@
 
 That leaves a stop of the node in use, where one connection's end would cut off the others. So the node keeps its ports open, and holds each connection once it is between two pipelines. It closes them together when none has a write or a transaction under way. For a second more it gives out maps of other nodes.
 
-**Cost.** Most of redis-py's requests take a hop, and one host's requests all go through one node. A stop of that node takes 3 to 5 s longer, in which writes take up to 1.7 s and `WATCH` may be refused. The blocking client no longer learns of new nodes by redirects. If all the nodes that it knows are replaced, and its own is killed or stops while it is idle, it is stranded, unless it has `dynamic_startup_nodes=False`.
+**Cost.** Most of redis-py's requests take a hop, and one host's requests all go through one node. A stop of that node takes 3 to 5 s longer, in which writes take up to 1.7 s and `WATCH` may be refused. The blocking client no longer learns of new nodes by redirects. If all the nodes that it knows are replaced, and its own is killed or stops while it is idle, it is stranded, unless it has `dynamic_startup_nodes=False`. `clients/redis_py_is_stranded_by_a_replacement.py` shows that, and is expected to fail.
 
 **What failed.** The spare nodes were first listed as replicas, which would have had no limit and made `SCAN` give each key once. But the asyncio client never changes the role of a node that it knows, and so found no primary until the old one was back. The test of all clients showed that.
 

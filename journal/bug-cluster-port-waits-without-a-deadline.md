@@ -15,3 +15,5 @@
 **A redirected request that lost its place** was also seen twice on a busy host, with no fault. It had 0.5 s to arrive, and now has 1 s, which is all that the deadline of those behind it allows. A slower client still gets `TRYAGAIN`, and nothing runs out of order.
 
 **Tests.** `TestARequestIsRefusedIfAnotherNodeIsSilentAndTheNextGoesOnWaiting`, `TestADrainDoesNotWaitForInputThatWillNeverRun`, `TestABacklogHoldsUpOnlyItsOwnSlots` and `threads/unfounded_node_hangs_a_cluster_client.py`.
+
+**Still open.** A backlog for moved slots that is too large to search holds a drain for up to 3 s, so other Node.js clients' first requests for a shard are refused meanwhile. Giving up on it sooner would refuse most of that load instead. `TestALargeBacklogForMovedSlotsHoldsUpNoDrain` is expected to fail.

@@ -11,3 +11,5 @@
 **Cost.** If either leader changes while such a reply is on its way, and a later request has been sent, the read gets `TRYAGAIN`. A write's own reply is still logged whole, as its outcome must be known.
 
 **Tests.** `TestALargeReadBehindAWriteGoesOnlyToItsReader`, `TestAReadWhoseReceiptHasNoReplyNeverRunsBehindALaterCall` and `threads/large_read_behind_a_write_stalls_others.py`.
+
+**Still open.** A read inside a write, as in one `MULTI`, is logged as before. Leaving that out would turn a lost response into `UNKNOWN`, and so lose popped elements. `TestTheLargeReplyOfASmallWriteGoesOnlyToItsWriter` is expected to fail.

@@ -3,10 +3,11 @@ package sim
 import (
 	"testing"
 
+	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/core/lane"
 	"github.com/homestead-db/homestead/internal/lab/history"
-	"github.com/homestead-db/homestead/internal/transport"
+	"github.com/homestead-db/homestead/internal/redis/command"
 )
 
 func (w *world) writeOn(via *process, stream call.Stream, partition string, ballast int) *request {
@@ -24,9 +25,12 @@ func TestAHandoverFailsNoWriteThatIsOnItsWayHome(t *testing.T) {
 					w.pin(partition, usWest)
 				}
 				via, stream := w.gateway(euWest), call.Stream(w.nextStream())
-				w.must(w.writeOn(via, 0, "large", lane.LargeBytes)) // which has its links measured
 				w.run(4 * second)
-				w.network.link(w.leader(euWest), w.leader(usWest)).sockets[transport.Writes].arrives = w.now + 200*millisecond
+				w.must(w.writeOn(via, 0, "large", lane.LargeBytes)) // which has its links measured
+				link := w.network.link(w.leader(euWest), w.leader(usWest))
+				for class := range link.sockets {
+					link.sockets[class].arrives = w.now + 200*millisecond
+				}
 				writes := []*request{w.writeOn(via, stream, "large", lane.LargeBytes), w.writeOn(via, stream, "large", 0), w.writeOn(via, 0, "small", 0)}
 				w.run(10 * millisecond)
 				w.handOverIn(euWest)
@@ -45,13 +49,8 @@ func TestAHandoverFailsNoWriteThatIsOnItsWayHome(t *testing.T) {
 func TestALargeReadBehindAWriteGoesOnlyToItsReader(t *testing.T) {
 	t.Parallel()
 	playOn(t, referenceLayout(), 3, func(w *world) {
-		w.pin("user", usWest)
+		w.keepLargeFramesTo(euWest, "user")
 		via, stream := w.gateway(euWest), call.Stream(w.nextStream())
-		w.must(w.writeOn(via, 0, "user", 2*lane.LargeBytes))
-		w.run(4 * second)
-		w.network.eavesdrop = func(_, to *process, frame []byte) {
-			w.expect(to.node.Region == euWest || len(frame) < lane.LargeBytes, "%s was sent %d bytes", to.node.Name, len(frame))
-		}
 		read := func() *request {
 			return w.send(via, &request{Op: history.Op{Kind: history.Read, Partition: "user", Level: history.Session}, ballast: 1, stream: stream})
 		}
@@ -62,4 +61,24 @@ func TestALargeReadBehindAWriteGoesOnlyToItsReader(t *testing.T) {
 		w.run(second)
 		w.network.eavesdrop = nil
 	})
+}
+
+func TestTheLargeReplyOfASmallWriteGoesOnlyToItsWriter(t *testing.T) {
+	t.Parallel()
+	playBug(t, "large-read-is-logged-everywhere", referenceLayout(), "a large frame", func(w *world) {
+		w.keepLargeFramesTo(euWest, "user")
+		w.submit(w.gateway(euWest), call.Write, command.Single, "GETDEL b{user}", "user", func(*call.Call) {})
+		w.run(2 * second)
+		w.network.eavesdrop = nil
+	})
+}
+
+// keepLargeFramesTo gives a user of us-west a large value, which from then on may be sent to only one region.
+func (w *world) keepLargeFramesTo(region topology.Region, partition string) {
+	w.pin(partition, usWest)
+	w.must(w.writeOn(w.gateway(region), 0, partition, 2*lane.LargeBytes))
+	w.run(4 * second)
+	w.network.eavesdrop = func(_, to *process, frame []byte) {
+		w.expect(to.node.Region == region || len(frame) < lane.LargeBytes, "%s was sent a large frame", to.node.Name)
+	}
 }

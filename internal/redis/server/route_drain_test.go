@@ -8,6 +8,7 @@ import (
 
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/proxy"
+	"github.com/homestead-db/homestead/internal/lab/knownbug"
 	"github.com/homestead-db/homestead/internal/redis/redirect"
 )
 
@@ -178,4 +179,23 @@ func TestALoadOnANodesOwnSlotsHoldsUpNoDrain(t *testing.T) {
 	defer r.backend.answer(first)
 	r.awaitConn("it is taken for a stream", func(c *conn) bool { c.backlog.stream = true; return true })
 	r.awaitDrain(t)
+}
+
+// Other clients' first requests for a shard wait for the drain, and are refused after maxWaitTime.
+func TestALargeBacklogForMovedSlotsHoldsUpNoDrain(t *testing.T) {
+	r, p := startDrainedRig(t, defaultRouteLimits.maxDrainTime)
+	r.backend.hold()
+	p.send("INCR c", "DBSIZE", "INCR c")
+	first := r.backend.take(t, 1)
+	r.backend.hold()
+	r.backend.answer(first)
+	defer r.resume()
+	r.awaitConn("it is taken for a stream", func(c *conn) bool { c.backlog.stream = true; return c.queue.calls == 0 })
+	began := time.Now()
+	r.Drain()
+	knownbug.Expect(t, "cluster-port-waits-without-a-deadline", func(t testing.TB) {
+		if took := time.Since(began); took > defaultRouteLimits.maxWaitTime {
+			t.Errorf("the drain took %v", took)
+		}
+	})
 }
