@@ -8,6 +8,6 @@ From format 7, the digest of such an outcome says whose it is. Another user with
 
 **Counts.** `DBSIZE` and `INFO keyspace` now need the pattern `*`, and a plain `INFO` gives -1.
 
-**Moves.** `HS.MOVE` needed only one key of the partition. It now needs a pattern that covers them all, such as `*{ann}*`.
+**Moves.** `HS.MOVE` needed only one key of the partition. It now needs patterns that cover them all, such as `*{ann}*` with `ann`. A first version forgot the key that has no tag.
 
 **Tests.** `TestALimitedUserGetsNoStoredReplyFromOthersKeys` and `TestALimitedUserNeitherCountsNorMovesOthersKeys` in `internal/redis/command`.

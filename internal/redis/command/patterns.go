@@ -48,10 +48,10 @@ func (p KeyPatterns) CheckCount() error {
 	return errAllKeys
 }
 
-// holdPartitionOf reports whether one of the patterns matches every key with a key's tag, as *{ann}* does.
+// holdPartitionOf reports whether the patterns match every key of a key's partition, as *{ann}* and ann do.
 func (p KeyPatterns) holdPartitionOf(key []byte) bool {
 	tag := slices.Concat([]byte("{"), partition.Of(key), []byte("}"))
-	return len(key) <= MaxKeyBytes && slices.ContainsFunc(p, func(pattern []byte) bool {
+	return p.Allow(partition.Of(key)) && slices.ContainsFunc(p, func(pattern []byte) bool {
 		return bytes.HasPrefix(pattern, []byte("*")) && bytes.HasSuffix(pattern, []byte("*")) && Matches(pattern, tag)
 	})
 }

@@ -32,9 +32,9 @@ func TestALimitedUsersScanLeavesOutWhatTheyCannotRead(t *testing.T) {
 }
 
 func TestALimitedUserNeitherCountsNorMovesOthersKeys(t *testing.T) {
-	for pattern, want := range map[string][2]bool{"cart:*": {false, false}, "*{ann}*": {false, true}, "*{a*": {false, true}, "*cart*": {false, false}, "*": {true, true}} {
+	for pattern, want := range map[string][2]bool{"cart:*": {false, false}, "*{ann}* ann": {false, true}, "*{a* a*": {false, true}, "*{*": {false, false}, "*cart*": {false, false}, "*": {true, true}} {
 		for i, args := range program(Multi, "dbsize; hs.move cart:{ann} east").Commands {
-			if err := (KeyPatterns{[]byte(pattern)}).Check(Lookup(args[0]), args); (err == nil) != want[i] {
+			if err := KeyPatterns(bytes.Fields([]byte(pattern))).Check(Lookup(args[0]), args); (err == nil) != want[i] {
 				t.Errorf("for %s, %s gives %v", pattern, args, err)
 			}
 		}
