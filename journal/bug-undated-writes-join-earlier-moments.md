@@ -10,6 +10,8 @@
 
 A step of 20 ms in a leader's clock was enough to open such a gap (`clock_step_backdates_a_write.py`). So after a small step, an entry gets the last agreed date, carried forward. That alone would not do, as a node that starts amid the doubt has none.
 
-**The cost.** In an idle lane that is backed up by command, the gap can reach from one run to the next. The bound after a write is its segment's date, which is too early if the segment was stored amid the doubt.
+The first fix took a segment's own date for the later bound. The script then failed in one run of two, as a follower's date can stand still through the doubt. Such a segment now waits for the next known date, or if it is full takes that of a later one.
 
-**Tests.** `TestAWriteWithoutADateIsInNoEarlierMoment` and `TestAWriteIsDatedThroughASmallStepOnly`.
+**The cost.** In an idle lane that is backed up by command, the gap can reach from one run to the next. A segment that v0.7.0 stored amid the doubt has no later bound until another follows it.
+
+**Tests.** `TestAWriteWithoutADateIsInNoEarlierMoment`, `TestADateThatStoodStillIsNoBoundOnAWrite`, `TestWritesWithoutADateAreStoredWithTheNextThatIsKnown` and `TestAWriteIsDatedThroughASmallStepOnly`.

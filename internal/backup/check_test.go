@@ -109,6 +109,22 @@ func TestABackupWithAHoleTakesANewCopy(t *testing.T) {
 	}
 }
 
+func TestWritesWithoutADateAreStoredWithTheNextThatIsKnown(t *testing.T) {
+	withMockShard(t, func(t *testing.T, s *mockShard) {
+		folder, _ := startAgents(t, s, "", 0)
+		pass(10 * time.Second)
+		began := stream.DateOf(time.Now())
+		s.change(func() { s.doubtedAt = began })
+		pass(20 * time.Second)
+		s.change(func() { s.doubtedAt = 0 })
+		pass(10 * time.Second)
+		spans, segments := must(must(archive.Open(t.Context(), folder, nil)).Catalog(t.Context())).Spans(), must(filepath.Glob(string(folder)+"/shards/*/*/log/*-undated"))
+		if len(segments) != 1 || len(spans) != 2 || spans[0].To > began || spans[1].From < began+stream.Date(19*time.Second) {
+			t.Errorf("they are in %d segments, and the spans are %v", len(segments), spans)
+		}
+	})
+}
+
 func TestTheWorkReturnsToItsRegion(t *testing.T) {
 	withMockShard(t, func(t *testing.T, s *mockShard) {
 		startAgents(t, s, "b", 0)

@@ -81,6 +81,8 @@ type tail struct {
 	bytes    int
 	read     archive.End
 	storedAt time.Time
+	// doubtedUntil is the first date that can bound its last write that has none. A segment waits for that, unless it is full.
+	doubtedUntil stream.Date
 	// regions are those that the archive is known to name, and sound says that the generation has passed a check.
 	regions int
 	sound   bool
@@ -153,10 +155,14 @@ func (f *follower) advance(ctx context.Context, t *tail, goal stream.Date) (wait
 	}
 	t.entries, t.read = append(t.entries, r.Entries...), archive.End{Date: max(t.read.Date, r.Date), Cursor: r.Cursor}
 	for i := range r.Entries {
-		t.bytes += len(r.Entries[i].Effects)
+		e := &r.Entries[i]
+		if t.bytes += len(e.Effects); e.Date == 0 && len(e.Effects) > 0 {
+			t.doubtedUntil = t.read.Date + 1
+		}
 	}
 	awaited := t.End.Date < goal
-	if t.read != t.End && (awaited && t.read.Date >= goal || t.bytes >= segmentBytes || time.Since(t.storedAt) >= segmentTime) {
+	due := time.Since(t.storedAt) >= segmentTime && t.read.Date >= t.doubtedUntil
+	if t.read != t.End && (awaited && t.read.Date >= goal || t.bytes >= segmentBytes || due) {
 		began := time.Now()
 		if err := f.nameRegions(ctx, t); err != nil {
 			return 0, err

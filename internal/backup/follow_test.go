@@ -18,6 +18,7 @@ import (
 	"github.com/homestead-db/homestead/internal/core/lane"
 	"github.com/homestead-db/homestead/internal/core/stream"
 	"github.com/homestead-db/homestead/internal/storage/bucket"
+	"github.com/homestead-db/homestead/internal/storage/store"
 )
 
 // A mockShard has an empty entry for each second, of which each node keeps some.
@@ -32,6 +33,7 @@ type mockShard struct {
 	snapshots    map[topology.NodeID]int
 	readAt       map[topology.NodeID]time.Time
 	outage, full bool
+	doubtedAt    stream.Date // unless zero, no date has been known since
 	leader       topology.NodeID
 }
 
@@ -79,7 +81,12 @@ func (h mockHost) Ask(_ context.Context, r *stream.Request) (*stream.Response, e
 		for p := r.Cursor[0].Position + 1; p <= last; p++ {
 			response.Entries = append(response.Entries, stream.Entry{Point: lane.Point{Position: p}})
 		}
-		h.readAt[h.id] = time.Now()
+		if h.readAt[h.id] = time.Now(); h.doubtedAt != 0 {
+			response.Date = h.doubtedAt
+			for i := range response.Entries {
+				response.Entries[i].Effects = store.AppendPut(nil, store.Write{Space: store.Headers, Key: []byte("k")})
+			}
+		}
 	}
 	return response, nil
 }

@@ -146,6 +146,7 @@ func (g *Generation) traceLog(ctx context.Context) error {
 	}
 	var best extent
 	dates := map[lane.Vector]stream.Date{} // of segments' ends
+	var unbounded []string                 // those with undated writes, whose own dates stood still
 	g.undated = map[string]Span{}
 	var bestName, afterHole string
 	seen, named := g.Copy.Cursor.Positions(), g.claimed.Cursor.Positions()
@@ -160,7 +161,13 @@ func (g *Generation) traceLog(ctx context.Context) error {
 			g.unlisted = append(g.unlisted, name)
 		}
 		if dates[e.to] = max(dates[e.to], e.date); e.undated.To != 0 {
-			g.undated[name.name] = Span{max(e.undated.From, dates[e.from], g.From), e.undated.To}
+			around := Span{max(e.undated.From, dates[e.from], g.From), e.undated.To}
+			if g.undated[name.name] = around; around.To <= around.From {
+				unbounded = append(unbounded, name.name)
+			}
+		}
+		for ; len(unbounded) > 0 && g.undated[unbounded[0]].From < e.date; unbounded = unbounded[1:] {
+			g.undated[unbounded[0]] = Span{g.undated[unbounded[0]].From, e.date}
 		}
 		if named.Merge(&e.to); !seen.Covers(&e.from) {
 			afterHole = cmp.Or(afterHole, name.name)

@@ -96,6 +96,20 @@ func TestAWriteWithoutADateIsInNoEarlierMoment(t *testing.T) {
 	}
 }
 
+func TestADateThatStoodStillIsNoBoundOnAWrite(t *testing.T) {
+	s := newShard(t, nil)
+	g := s.copy()
+	s.write(0, "", "SET", "k", "mistake").Date = 0
+	must(g.Append(t.Context(), s.entries, End{Cursor: s.cursor}))
+	s.date += 10 * clockAllowance
+	s.write(1, "", "SET", "later", 1)
+	s.flush(g)
+	if got, err := s.read(g.From + clockAllowance); err == nil {
+		t.Errorf("a moment amid the doubt has %q", got)
+	}
+	s.expect(Latest, s.content())
+}
+
 func TestAnErasureInAnOlderGenerationCounts(t *testing.T) {
 	s := newShard(t, nil)
 	s.write(0, "", "SET", "card:{ann}", "secret")
