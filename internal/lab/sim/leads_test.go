@@ -46,33 +46,35 @@ func (w *world) userIn(region topology.Region, shard topology.Shard) string {
 
 func TestADeadNodesLeadsSpreadOverItsRegion(t *testing.T) {
 	t.Parallel()
-	playOn(t, wideLayout(6, 24), 2, func(w *world) {
-		w.run(10 * second)
-		even, victim := w.leads(usEast), w.nodesIn(usEast)[2]
-		var probers []*prober
-		for _, shard := range victim.led() {
-			probers = append(probers, w.probe(w.gateway(usEast), w.userIn(usEast, shard), true))
-		}
-		w.run(second)
-		clear(w.coverage)
-		died, restart := w.now, w.kill(victim)
-		for w.now < died+2*second {
-			w.run(10 * millisecond)
-			w.expect(slices.Max(w.leads(usEast)) <= 6, "one neighbour took most of them: %v", w.leads(usEast))
-		}
-		w.expect(slices.Max(w.leads(usEast)) == 5, "after two seconds the leads are %v", w.leads(usEast))
-		w.stop(probers...)
-		for _, p := range probers {
-			w.expect(p.outage(died) < 700*millisecond, "a shard took no write for %v", p.outage(died))
-		}
-		moved := w.coverage[handover]
-		w.run(15 * second)
-		w.expect(moved <= 3 && w.coverage[handover] == moved, "%d handovers became %d", moved, w.coverage[handover])
-		restart()
-		w.run(15 * second)
-		w.expect(slices.Equal(w.leads(usEast), even), "after its return the leads are %v, not %v", w.leads(usEast), even)
-		w.expect(w.coverage[handover] <= 2*moved+4 && w.coverage[takeover] == 0, "%d handovers, %d takeovers", w.coverage[handover], w.coverage[takeover])
-	})
+	playOn(t, wideLayout(6, 24), 2, (*world).spreadADeadNodesLeads)
+}
+
+func (w *world) spreadADeadNodesLeads() {
+	w.run(10 * second)
+	even, victim := w.leads(usEast), w.nodesIn(usEast)[2]
+	var probers []*prober
+	for _, shard := range victim.led() {
+		probers = append(probers, w.probe(w.gateway(usEast), w.userIn(usEast, shard), true))
+	}
+	w.run(second)
+	clear(w.coverage)
+	died, restart := w.now, w.kill(victim)
+	for w.now < died+2*second {
+		w.run(10 * millisecond)
+		w.expect(slices.Max(w.leads(usEast)) <= 6, "one neighbour took most of them: %v", w.leads(usEast))
+	}
+	w.expect(slices.Max(w.leads(usEast)) == 5, "after two seconds the leads are %v", w.leads(usEast))
+	w.stop(probers...)
+	for _, p := range probers {
+		w.expect(p.outage(died) < 700*millisecond, "a shard took no write for %v", p.outage(died))
+	}
+	moved := w.coverage[handover]
+	w.run(15 * second)
+	w.expect(moved <= 3 && w.coverage[handover] == moved, "%d handovers became %d", moved, w.coverage[handover])
+	restart()
+	w.run(15 * second)
+	w.expect(slices.Equal(w.leads(usEast), even), "after its return the leads are %v, not %v", w.leads(usEast), even)
+	w.expect(w.coverage[handover] <= 2*moved+4 && w.coverage[takeover] == 0, "%d handovers, %d takeovers", w.coverage[handover], w.coverage[takeover])
 }
 
 // Each would push a neighbour's own lead aside, which would then have to come back too.
