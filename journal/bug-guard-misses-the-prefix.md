@@ -18,6 +18,8 @@
 
 A model that went through the manual's warnings found one more case that the server can see. With a prefix, the manual's own `fcall("hs.do", 1, key, ...)` names `app:balance:{u42}`, and then credits `balance:{u42}`. That is now refused by the same rule: the first key is a command's but for a prefix, which no key after `RUN` has. A program that means this can name any of its real keys first. The test is `TestKeysAfterRunThatIoredisLeftWithoutTheirPrefixAreRefused`.
 
+At first that also refused programs with no prefix, as a model found by testing it with `clients/ioredis_without_a_prefix_is_refused.py`. It now leaves out an `HS.DO` that comes by its own name, which ioredis never prefixes, and the keys of `HS.SCAN` and `HS.ERASE`, which only name a partition.
+
 ## Why no server can cure the rest
 
 ioredis adds the prefix as it builds each command, by a table that is compiled into it. It never sends the prefix by itself, and asks no server where a command's keys are. Take a program with the prefix `app:` that sets `lock` and sends `DELIFEQ lock`. Take another with no prefix that sets `app:lock` and sends `DELIFEQ lock`. They send the same bytes, and want different keys deleted. The same holds for a guard on a key that is not otherwise named, and for `HS.DO` sent by its own name. A server can only refuse both, which breaks the program that is right.

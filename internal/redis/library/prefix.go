@@ -38,7 +38,9 @@ func MissesPrefix(commands [][][]byte) bool {
 func MissesPrefixAfterRun(named []byte, commands [][][]byte) bool {
 	var keys [][]byte
 	for _, args := range commands {
-		keys = command.Lookup(args[0]).Keys(args, keys)
+		if spec := command.Lookup(args[0]); spec.Name != "hs.scan" && spec.Name != "hs.erase" { // whose keys only name the partition
+			keys = spec.Keys(args, keys)
+		}
 	}
 	i := slices.IndexFunc(keys, func(key []byte) bool { return bytes.HasSuffix(named, key) })
 	return i >= 0 && !slices.ContainsFunc(keys, func(key []byte) bool { return bytes.HasPrefix(key, bytes.TrimSuffix(named, keys[i])) })

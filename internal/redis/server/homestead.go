@@ -42,7 +42,7 @@ func (c *conn) hsDo(args [][]byte) error {
 	if err := c.parseDoCommands(k, rest, right); err != nil {
 		return err
 	}
-	if c.has(library.PrefixesSomeKeys) && library.MissesPrefixAfterRun(args[1], k.Program.Commands) {
+	if c.work.asFunction && c.has(library.PrefixesSomeKeys) && library.MissesPrefixAfterRun(args[1], k.Program.Commands) {
 		return refusal("ERR the keys after RUN lack the prefix that the first key has, as ioredis's keyPrefix leaves them: add the prefix, or name one of them first")
 	}
 	if options.noWrite && k.Kind == call.Write {

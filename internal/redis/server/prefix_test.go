@@ -28,5 +28,6 @@ func TestKeysAfterRunThatIoredisLeftWithoutTheirPrefixAreRefused(t *testing.T) {
 	for _, meant := range []string{"app:balance:{u} RUN 2 INCR app:balance:{u}", "app:{u} RUN 2 INCR app:balance:{u}", "cart:{u} RUN 2 INCR balance:{u}", "last:n:{u} RUN 2 INCR n:{u} 2 INCR last:n:{u}"} {
 		p.play("FCALL hs.do 1 " + meant + " -> […")
 	}
+	p.play("HS.DO user:{u} RUN 2 INCR {u} -> […\nFCALL hs.do 1 user:{u} RUN 3 HS.SCAN {u} 0 -> […\nFCALL hs.do 1 user:{u} RUN 2 HS.ERASE {u} -> […")
 	r.dial().play(bare + " -> […")
 }
