@@ -32,6 +32,7 @@ func TestAWholeRestoreOverwritesNoEarlyClientsWrite(t *testing.T) {
 			w.expectTool(false, "a client has written", restore...)
 			w.awaitText("[confirmed]", read)
 			w.surely(usWest, "DEL", key)
+			w.surely(usWest, "HS.LOAD", key, 1, 0, "fence", "*") // as a run leaves it that is interrupted while the user has more keys
 			w.expectTool(true, "Restored", restore...)
 			w.awaitText("[old]", read)
 			t.Run("nor lets it read", func(t *testing.T) {

@@ -67,7 +67,7 @@ func (s *sender) put(p *archive.Partition, nonce uint64, resumes bool) error {
 		s.waitingBytes += len(piece.effects)
 	}
 	var last []load.Command
-	if fenced && !p.Fenced() {
+	if (fenced || s.fences && resumes) && !p.Fenced() { // an earlier run may have fenced keys that have expired since
 		last = append(last, u.step(nonce, command.LoadUnfence, nil))
 	}
 	if s.cluster.Has(region) && pinned {
