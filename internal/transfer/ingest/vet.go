@@ -30,7 +30,7 @@ func (p *pass) vet(ctx context.Context) error {
 		p.crew = startCrew(ctx, p.read, func(_ context.Context, readings []*reading) error {
 			for _, t := range p.admit(readings) {
 				for _, s := range strangers {
-					s.count(t, p.Tags)
+					s.count(t, p.job)
 				}
 			}
 			return nil
@@ -52,13 +52,15 @@ func (p *pass) vet(ctx context.Context) error {
 	return nil
 }
 
-func (s *stranger) count(t *task, tags Tags) {
-	untagged, hasTwin := tags.undo(t.want.Key)
+func (s *stranger) count(t *task, j *job) {
+	untagged, hasTwin := j.Tags.undo(t.want.Key)
+	same := t.claim.covers(t.want.Digest())
+	inexact := t.want.ExpiresAt != 0 && (t.doubt != 0 || j.shift != 0) // so its digest differs in any case
 	switch gone := t.want.Type == 0; {
 	case !t.claim.made():
-	case gone && (s.Serves(t.want.Key) || hasTwin && s.Serves(untagged)), s.BeganEmpty && !t.claim.covers(t.want.Digest()):
+	case gone && (s.Serves(t.want.Key) || hasTwin && s.Serves(untagged)), s.BeganEmpty && !same:
 		s.lost.put(string(t.want.Key), true)
-	case !gone && s.Serves(t.key):
+	case !gone && s.Serves(t.key) && (same || inexact): // as one that differs may have been made anew
 		s.kept.Add(1)
 	}
 }

@@ -37,9 +37,9 @@ func (c *Clock) Lead(other *Clock, assumed int64) int64 {
 }
 
 // dateCommand returns the one that tells the date of a Homestead's transaction. Unlike TIME, it is
-// never answered from a clock that the other nodes do not bear out.
-func dateCommand(key []byte) Command {
-	return Command{"EVAL_RO", "local now = redis.call('TIME') return now[1] * 1000 + math.floor(now[2] / 1000)", 1, key}
+// never answered from a clock that the other nodes do not bear out. It names no key, as its user may have few.
+func dateCommand() Command {
+	return Command{"EVAL_RO", "local now = redis.call('TIME') return now[1] * 1000 + math.floor(now[2] / 1000)", 0}
 }
 
 // readClock keeps the quickest of a few readings.

@@ -23,7 +23,7 @@ func (n lonelyNode) ProcessHook(redis.ProcessHook) redis.ProcessHook {
 		case *redis.TimeCmd:
 			cmd.SetVal(n.date.AddDate(-1, 0, 0))
 		case *redis.Cmd:
-			cmd.SetVal(n.date.UnixMilli())
+			cmd.SetVal([]any{"token", []any{n.date.UnixMilli()}})
 		}
 		return nil
 	}

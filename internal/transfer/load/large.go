@@ -236,7 +236,7 @@ func (r *pieceReader) stream() *rdb.StreamValue {
 
 // fillGroup gets ages from the server, and turns them into dates by the time of the same transaction.
 func (r *pieceReader) fillGroup(g *rdb.Group) {
-	now := dateCommand(r.key)
+	now := dateCommand()
 	answers := r.doLocally(Command{"XINFO", "CONSUMERS", r.key, g.Name}, now)
 	for _, found := range answers.at(0).all() {
 		c := rdb.Consumer{Name: found.field("name").bytes(), SeenAt: answers.at(1).number() - found.field("idle").number(), ActiveAt: -1}

@@ -77,7 +77,10 @@ func (s *Server) survey(ctx context.Context) ([]*Part, error) {
 			info := node.InfoMap(ctx, "cluster")
 			if p.Version, err = info.Item("Cluster", "cluster_fingerprint"), info.Err(); err == nil {
 				p.IDs = []string{p.Version}
-				p.clock, err = readClock(func() (int64, error) { return node.Do(ctx, dateCommand([]byte(rand.Text()))...).Int64() })
+				p.clock, err = readClock(func() (int64, error) {
+					values, err := Results(node.Do(ctx, Atomically([]byte(rand.Text()), nil, dateCommand())...), 1)
+					return reply{values}.at(0).number(), err
+				})
 			}
 			return err
 		})
