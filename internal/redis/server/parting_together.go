@@ -20,24 +20,37 @@ import (
 const (
 	// roundTime lets a connection that has just been sent a request prove to be silent.
 	roundTime = library.HaltTime + 4*pollInterval
-	// refreshTime delays a map that such a client asks for after a failure. All its tasks have then met their closed
-	// connections before any can write to another node.
+	// refreshTime delays such a client's new connections, and a map that it asks for after a failure. All its tasks
+	// have then met their closed connections before any can write on another.
 	refreshTime = 100 * time.Millisecond
 	// askingTime is how long the ports then stay open, for a client whose other nodes have all been replaced.
 	askingTime = time.Second
 )
+
+// delayGreeting is for a client that has been idle through a restart, and so uses closed connections beside new ones.
+func (c *conn) delayGreeting(spec *command.Spec, args [][]byte) {
+	if spec.Name == "client" && len(args) == 4 && is(args[2], "lib-name") && (library.Greeting{Library: string(args[3])}).Traits().Has(library.ClosesTogether) {
+		c.awaitAtMost(refreshTime, func() bool { return false })
+	}
+}
 
 // closeTogether closes those connections. Any later one is closed at its first write.
 func (s *Server) closeTogether(ctx context.Context, began time.Duration) {
 	s.holdTogether(ctx, began)
 	s.closeHeld()
 	var wait time.Duration
+	watching := false
 	for _, c := range s.connections() {
 		if c.mu.Lock(); c.held() {
 			c.stopReading()
 			wait = askingTime
+		} else if c.routing != nil && c.tx != nil && !c.has(library.PinsTransactions) {
+			watching = watching || len(c.tx.watches)+c.tx.capturing > 0
 		}
 		c.mu.Unlock()
+	}
+	if !watching && s.turns.watched.Swap(false) { // or the other nodes would refuse transactions once this one has gone
+		wait = askingTime // in which they hear of that
 	}
 	time.Sleep(wait)
 }

@@ -75,3 +75,18 @@ func TestAStopAnswersRedisPyThatHasDroppedItsName(t *testing.T) {
 	r.dialAs("redis-py").play("RESET -> RESET")
 	must(t, errors.Join(watching.Close(), <-stopped))
 }
+
+func TestANodeThatStopsOutsideAnyTransactionHasNoWatchers(t *testing.T) {
+	r := startRoutedRig(t, nil)
+	r.dialNamed("redis-py").play("WATCH c -> OK\nUNWATCH -> OK")
+	if must(t, <-r.beginStop()); r.HasWatchers() {
+		t.Error("other nodes would take its end for a failure")
+	}
+}
+
+func TestANewConnectionOfRedisPyLetsItsClosedOnesFailFirst(t *testing.T) {
+	p, began := startRoutedRig(t, nil).dial(), poll.Now()
+	if p.play("CLIENT SETINFO LIB-NAME redis-py -> OK"); poll.Now()-began < refreshTime {
+		t.Error("it may write at once")
+	}
+}

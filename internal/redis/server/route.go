@@ -158,7 +158,7 @@ func (c *conn) route(spec *command.Spec, args [][]byte, sentAs []byte) error {
 	}
 	keys := c.keysOf(spec, args)
 	if len(keys) == 0 {
-		if spec.Name == "exec" {
+		if c.delayGreeting(spec, args); spec.Name == "exec" {
 			c.routeExec()
 		}
 		return nil
