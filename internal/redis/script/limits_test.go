@@ -191,11 +191,16 @@ func TestNoLibraryCallOutrunsTheLimit(t *testing.T) {
 }
 
 // Otherwise a crowded host would fail a test before its script had run.
-func init() { compileTime = time.Hour }
+func init() { shippedCompileTime, compileTime = compileTime, time.Hour }
+
+var shippedCompileTime time.Duration
 
 func compile(source string) (*Script, error) { return compileBy(source, time.Now().Add(compileTime)) }
 
 func TestTheCompilerObeysTheLimit(t *testing.T) {
+	if shippedCompileTime != MaxTime {
+		t.Errorf("the compiler may take %v", shippedCompileTime)
+	}
 	defer func(usual time.Duration) { compileTime = usual }(compileTime)
 	compileTime = 50 * time.Millisecond
 	slow := []byte("local a return a" + strings.Repeat(" or a", 52_000)) // which takes seconds
@@ -217,5 +222,8 @@ func TestAJoinNeverTakesMoreThanTheBudgetWasCharged(t *testing.T) {
 			t.Errorf("%s took %d MiB, and ended with %v", join, bytes>>20, err)
 		}
 	}
-	expect(t, "local s = ('x'):rep(5 * 2^20):sub(1, 70000) return #s .. '/' .. #(s .. 1 .. s) .. tostring(s == s .. '')", "70000/140001true")
+	sound := "local s = ('x'):rep(5 * 2^20) return #s .. '/' .. #(s .. 1 .. s) .. tostring(s == s .. '')"
+	if got, err := runAs(sound, Call{Host: echoHost{}, Time: time.Hour}); err != nil || !strings.Contains(got, "5242880/10485761true") {
+		t.Errorf("a join within the budget gave %q and %v", got, err)
+	}
 }

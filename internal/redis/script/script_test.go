@@ -27,11 +27,15 @@ func (echoHost) Restart() bool { return true }
 // run returns a script's reply, with spaces for line ends.
 func run(tb testing.TB, source string, brief bool) (reply string, stopped error) {
 	tb.Helper()
+	return runAs(source, Call{Host: echoHost{}, Brief: brief})
+}
+
+func runAs(source string, call Call) (reply string, stopped error) {
 	s, err := Compiled.Load([]byte(source))
 	if err != nil {
 		return "-" + err.Error(), nil
 	}
-	stopped = s.Run(Call{Host: echoHost{}, Brief: brief}, func(r *Reply) { reply = string(r.Append(nil, false)) })
+	stopped = s.Run(call, func(r *Reply) { reply = string(r.Append(nil, false)) })
 	return strings.TrimSpace(strings.ReplaceAll(reply, "\r\n", " ")), stopped
 }
 
