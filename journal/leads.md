@@ -30,6 +30,8 @@ Models left these while testing or fixing. None has a script yet. "Seen" means t
 - Pruning can delete the moment that a long restore is reading.
 - `SCAN`, `DBSIZE` and feeds show the steps of a fenced restore. Seen: status is healthy while a dead restore's fence stands.
 - Seen: with 2% of a bucket's calls failing, status calls a backup failing that is 5 s old.
+- If the step that fences a large user is refused as late, or its reply is lost, `unlessErased` may take the retry for a success, and the user is restored unfenced.
+- A proxy's bare 404 may count as a missing object.
 - A follower finds missing objects, but not changed ones.
 - A gap that follows an order sends no tombstones for the erasures in it.
 - Not tried: Sentinel, a source with TLS, managed or proxied Redis, Valkey's atomic migration of slots, an import amid an upgrade or on full disks.
@@ -39,6 +41,11 @@ Models left these while testing or fixing. None has a script yet. "Seen" means t
 - Seen: a change of peer authority gives gateways' clients `UNKNOWN`, if both authorities have one name and no key id.
 - Seen: a script's own error that begins with `UNKNOWN` makes the Go client retry.
 - A restarted `Consume` makes its group anew, with no `ErrGap`, after its feed was dropped and created again.
+- The cure for an idle asyncio client rests on a delay of 0.1 s, so a slower client may still repeat writes.
+- Seen: at clean stops, asyncio's, node-redis's and rueidis's cluster clients get some errors, though two nodes are up.
+- 512 waiters with 128 keys each on one shard may be refused with no fault. A stop refuses redis-py's `WATCH` for as long as one of its connections stays busy.
+- A file that is copied in place without truncation keeps its old closing line.
+- After a restore to before a feed existed, an ID made from a date still gives nil.
 - The shop can put back an older cookie than a later answer gave.
 - Seen: an `XTRIM` that rewrites a stream reaches a feed as `set`.
 - Sends wait, with no word in status, while a client's own key `homestead:restore` exists after a whole restore.

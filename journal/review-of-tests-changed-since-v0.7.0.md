@@ -12,5 +12,14 @@ Models that had written none of the fixes read each change to an existing test o
 | `import/export_of_a_stream_crashes_valkey.py` | `DUMP` may refuse the value. | No encoding of it suits every server. |
 | Two tests of scripts' errors | They expect a limit of 1.2 s. | [BullMQ needs it](bug-bullmq-never-finishes-a-job.md). |
 | redis-py in `test/clients` | It need not go straight to leaders, nor outlive the killing of all its nodes. | It is now given one node. |
+| The bound of 80 ms on a write at a handover | It is 140 ms. | Early writes were taken out. |
+
+These are looser for no good reason, and have yet to be made strict again:
+
+- `TestAHandoverJustBeforeItsRegionIsCutOff` went with early writes, though only its last line needed them.
+- `TestANodeWithoutItsFolderAnswersEveryCommand` takes any reply, and does not check the refusal.
+- `TestABacklogHoldsUpOnlyItsOwnSlots` lost its case of one batch.
+- `TestAScriptHasMoreStepsButNoMoreWrites` takes its steps beside a script, and no longer inside one.
+- The simulation's `drawEpisode` readmits a node only as an episode's last step. Most scripted runs are dated 2008, where generations ignore the date.
 
 `TestThePreviousReleaseIsUpgradedAndPutBackWithoutAStop` failed once on [work that did not land](work-that-did-not-land.md). That has not been reproduced. The test no longer prints a line for each stop, which had buried its cause.
