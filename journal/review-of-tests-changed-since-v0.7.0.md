@@ -16,8 +16,6 @@ Models that had written none of the fixes read each change to an existing test o
 
 These are looser for no good reason, and have yet to be made strict again:
 
-- `TestAHandoverJustBeforeItsRegionIsCutOff` went with early writes, though only its last line needed them.
-- `TestANodeWithoutItsFolderAnswersEveryCommand` takes any reply, and does not check the refusal.
 - `TestABacklogHoldsUpOnlyItsOwnSlots` lost its case of one batch.
 - `TestAScriptHasMoreStepsButNoMoreWrites` takes its steps beside a script, and no longer inside one.
 - The simulation's `drawEpisode` readmits a node only as an episode's last step. Most scripted runs are dated 2008, where generations ignore the date.

@@ -5,9 +5,11 @@ import (
 	"io"
 	"net"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/node/config"
 	"github.com/homestead-db/homestead/internal/redis/command"
 	"github.com/homestead-db/homestead/internal/redis/resp"
@@ -49,5 +51,14 @@ func TestANodeWithoutItsFolderAnswersEveryCommand(t *testing.T) {
 			t.Errorf("%q has no reply: %v", words, err)
 		}
 		check(conn.Close())
+	}
+}
+
+// INFO makes such calls.
+func TestANodeWithoutItsFolderRefusesCalls(t *testing.T) {
+	var result call.Result
+	unopened{new(node)}.Submit(&call.Call{Request: call.Request{Kind: call.Survey}, Done: func(c *call.Call) { result = c.Result }})
+	if result.Outcome != call.Refused || !strings.Contains(string(result.Reply), "its folder") {
+		t.Errorf("the call ended as %d: %s", result.Outcome, result.Reply)
 	}
 }

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -79,5 +80,23 @@ func TestHandoversAmidCutsAndSuspensions(t *testing.T) {
 		}
 		load.stopped = true
 		w.expectSeen("going on from the last leader's proofs of freshness")
+	})
+}
+
+func TestAHandoverJustBeforeItsRegionIsCutOff(t *testing.T) {
+	t.Parallel()
+	playOn(t, referenceLayout(), scriptSeeds, func(w *world) {
+		w.run(4 * second)
+		var heal func()
+		for i := range 60 {
+			if w.write(pick(w.random, w.in(usEast)...), w.homed(usEast, fmt.Sprint("user", i%40))); i == 30 {
+				heal = w.isolate(usEast, outward)
+				w.handOverIn(usEast)
+			}
+			w.run(w.between(0, 3*millisecond))
+		}
+		w.until("a takeover", func() bool { return w.coverage[takeover] > 0 })
+		heal()
+		w.run(2 * second)
 	})
 }
