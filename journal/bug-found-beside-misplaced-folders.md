@@ -10,6 +10,6 @@
 
 **Cost.** To found a cluster again without its volumes, the operator deletes a note on each host, which status names.
 
-**What no node can know.** On a machine without that note, an empty folder is the same as a new cluster's. That is so on new machines, and at the first start after v0.7.0. Another empty volume at the same mount point is the same as a replaced disk. `start-empty` is offered only for folders that have the cluster's founding and lack a shard, so it has no other place to look.
+**What no node can know.** On a machine without that note, an empty folder is the same as a new cluster's. That is so on new machines, and at the first start after v0.7.0. Another empty volume at the same mount point is the same as a replaced disk, so [both are refused](bug-sandbox-hides-an-unmounted-volume.md). `start-empty` is offered only for folders that have the cluster's founding and lack a shard, so it has no other place to look.
 
 **Tests.** `TestNoFoundingBesideAMisplacedFolder`, `TestAnEmptiedFolderIsToldFromAnUnmountedOne`, `TestNodesWithTheWrongDirAreNotFoundedAgain`, and `operator/found_beside_misplaced_folders.py`.

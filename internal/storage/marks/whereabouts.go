@@ -6,7 +6,7 @@ import (
 	"path/filepath"
 )
 
-const whereaboutsLayout = "folder %q\nvolume %q\n"
+const whereaboutsLayout = "folder %q\nvolume %q\nimprint %x\n"
 
 // Whereabouts say where a node last had its data on this machine. Unlike a roster, they are found without the folder's path.
 type Whereabouts struct {
@@ -16,6 +16,8 @@ type Whereabouts struct {
 	Volume string
 	// Note is the file that says so.
 	Note string
+	// imprint is that of what was mounted. A bind mount, as in a container, is there even if the disk beneath it is not.
+	imprint uint64
 }
 
 func whereaboutsPath(identity string) (string, error) { return notePath("whereabouts", "/", identity) }
@@ -39,21 +41,25 @@ func NoteWhereabouts(folder, identity string) error {
 	for !isMountPoint(volume) {
 		volume = filepath.Dir(volume)
 	}
-	if LastWhereabouts(identity) == (Whereabouts{folder, volume, path}) {
-		return nil
+	imprint, err := ImprintOf(volume)
+	if err != nil || LastWhereabouts(identity) == (Whereabouts{folder, volume, path, imprint}) {
+		return err
 	}
-	return writeNote(path, fmt.Appendf(nil, whereaboutsLayout, folder, volume))
+	return writeNote(path, fmt.Appendf(nil, whereaboutsLayout, folder, volume, imprint))
 }
 
 // LastWhereabouts returns those of the node with some identity.
 func LastWhereabouts(identity string) (w Whereabouts) {
 	w.Note, _ = whereaboutsPath(identity) // without one, there is nothing to read
 	saved, _ := os.ReadFile(w.Note)
-	if _, err := fmt.Sscanf(string(saved), whereaboutsLayout, &w.Folder, &w.Volume); err != nil {
+	if _, err := fmt.Sscanf(string(saved), whereaboutsLayout, &w.Folder, &w.Volume, &w.imprint); err != nil {
 		return Whereabouts{}
 	}
 	return w
 }
 
-// Unmounted reports whether nothing is mounted where the folder's volume was.
-func (w Whereabouts) Unmounted() bool { return w.Volume != "" && !isMountPoint(w.Volume) }
+// Unmounted reports whether the folder's volume is no longer mounted where it was.
+func (w Whereabouts) Unmounted() bool {
+	imprint, _ := ImprintOf(w.Volume) // or else nothing is there
+	return w.Volume != "" && (!isMountPoint(w.Volume) || imprint != w.imprint)
+}

@@ -23,3 +23,15 @@ func TestAnEmptiedFolderIsToldFromAnUnmountedOne(t *testing.T) {
 		}
 	}
 }
+
+// A container's path is a mount point whatever lies beneath it. A test cannot mount, so it looks at another mount point.
+func TestAnotherMountDoesNotPassForTheVolume(t *testing.T) {
+	t.Setenv("XDG_CACHE_HOME", t.TempDir())
+	if err := NoteWhereabouts(t.TempDir(), "cluster node"); err != nil {
+		t.Fatal(err)
+	}
+	last := LastWhereabouts("cluster node")
+	if last.Volume = "/proc"; !last.Unmounted() {
+		t.Error("any mount passes for the folder's volume")
+	}
+}
