@@ -1,9 +1,20 @@
 # Lesser differences from Valkey's Lua
 
-A model found these, testing scripts beside Valkey. `rawget(_G, 'redis')` was nil, as globals are read-only views. It now reads through those, which `TestRawgetSeesGlobalsAndLibraries` checks.
+A model found these, testing scripts beside Valkey. The tests are in `internal/redis/script`.
 
-Three are still open, and `TestLuaStillDiffersFromValkeys` in `internal/redis/script` shows them:
+| What differed | Fix | Test |
+|---|---|---|
+| `rawget(_G, 'redis')` was nil, as globals are read-only views. | It reads through those. | `TestRawgetSeesGlobalsAndLibraries` |
+| `cjson.new` was missing, as a run has one set of settings. | A copy swaps its own in for each call. | `TestACopyOfCJSONHasItsOwnSettings` |
+| Arithmetic on the string `inf` gave an error. | [Strings have metamethods](bug-tonumber-of-inf.md). | `TestNumbersAreAsInC` |
 
-- `cjson.encode` orders an object's fields otherwise. That matters if a script builds an imported member's text again, for `ZREM`. Valkey's order comes from the collisions in its hash tables, so matching it takes that table in the interpreter. That was not tried.
-- Arithmetic on the string `inf` [gives an error](bug-tonumber-of-inf.md).
-- `cjson.new` is missing, as a run has one set of settings.
+## The order of fields has no right answer
+
+`cjson.encode` orders an object's fields otherwise than Valkey. That matters if a script builds an imported member's text again, for `ZREM`. The plan was to imitate Lua's hash table. But the servers that Homestead imports from disagree on `cjson.encode({id=1,name=2,price=3,qty=4,sku=5})`:
+
+| Server | Order |
+|---|---|
+| Redis 6.2.6 and 8.8.0 | name, id, qty, sku, price |
+| Valkey 9.1.0 | price, id, qty, name, sku |
+
+So such a script breaks on a move from Redis to Valkey too, and no order suits both. Taking either would also break the texts that scripts have stored under v0.7.0. Homestead's own order is the same in every process, and `TestTheOrderOfFieldsIsPinned` now keeps a new interpreter from changing it. `TestFieldsAreInValkeysOrder` is expected to fail.

@@ -4,7 +4,7 @@ A model found it, testing scripts, with `test/faults/scripts/tonumber_of_an_infi
 
 **Cause.** The interpreter leaves out the parts of C's `strtod` that it thinks unportable: `inf`, `nan` and hexadecimal fractions.
 
-**Fix.** `tonumber` and Homestead's own library functions read those. Arithmetic on such a string, with no `tonumber`, still gives an error. A metamethod of strings could cure that, but every other such error would lose the name of its variable.
+**Fix.** `tonumber` and Homestead's own library functions read those. So does arithmetic, through metamethods of strings. The cost is that an error in arithmetic with a string gives its line and the type, but no variable's name.
 
 Two lesser differences went with it: `1e-7` reached a command as `1e-07`, and `struct.unpack` took no size from a string.
 

@@ -2,6 +2,7 @@ package script
 
 import (
 	"cmp"
+	"encoding/binary"
 	"fmt"
 	"math"
 	"strconv"
@@ -20,6 +21,10 @@ type jsonOptions struct {
 	sparseConvert, sparseRatio, sparseSafe int
 	encodeInvalid, decodeInvalid           int
 	keepBuffer                             int
+}
+
+func (o *jsonOptions) all() []*int {
+	return []*int{&o.encodeDepth, &o.decodeDepth, &o.precision, &o.sparseConvert, &o.sparseRatio, &o.sparseSafe, &o.encodeInvalid, &o.decodeInvalid, &o.keepBuffer}
 }
 
 const maxJSONDepth = 1000
@@ -80,6 +85,20 @@ func (m *machine) jsonFunctions() functions {
 		}
 	}
 	return functions{
+		// json_swap puts some settings in force, or else the defaults, and returns those that were.
+		"json_swap": func(f lua.Frame) lua.Outcome {
+			var old []byte
+			for _, setting := range m.json.all() {
+				old = binary.BigEndian.AppendUint32(old, uint32(*setting))
+			}
+			m.json = defaultJSON
+			if given, ok := f.String(0); ok {
+				for i, setting := range m.json.all() {
+					*setting = int(binary.BigEndian.Uint32([]byte(given[4*i:])))
+				}
+			}
+			return f.ReturnString(string(old))
+		},
 		"json_begin": func(f lua.Frame) lua.Outcome {
 			oneArgument(f, "encode")
 			return m.beginWalk(f, min(m.json.encodeDepth, maxJSONDepth), true)

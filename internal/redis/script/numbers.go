@@ -14,6 +14,7 @@ var mathLibrary = functions{
 	"abs":   ofNumber(math.Abs),
 	"floor": ofNumber(math.Floor),
 	"ceil":  ofNumber(math.Ceil),
+	"sqrt":  ofNumber(math.Sqrt),
 	"max":   choosing(func(best, x float64) bool { return x > best }),
 	"min":   choosing(func(best, x float64) bool { return x < best }),
 	"exp":   ofNumber(exp),

@@ -7,6 +7,8 @@ func TestNumbersAreAsInC(t *testing.T) {
 	for expression, want := range map[string]string{
 		"tonumber('inf')": "inf", "tonumber(' -Infinity ')": "-inf", "tonumber('0x1.8p1')": "3", "tonumber('0x.8')": "0.5", "math.max(5, '+inf')": "inf",
 		"tonumber('nan') ~= tonumber('nan') and 1": "1", "tonumber('infinite') or tonumber('1_0') or tonumber('0x1_0') or tonumber('inf', 16) or 7": "7",
+		"'inf' + 1": "inf", "1 - 'inf'": "-inf", "'2' * '-inf'": "-inf", "1 / 'inf'": "0", "-'inf'": "-inf", "'inf' ^ 2": "inf", "2 ^ '-inf'": "0", "'0x.8' % 2": "0.5",
+		"'text' + setmetatable({}, {__add = function(a) return #a end})": "4",
 		"27^(1/3)": "3", "math.pow(27, 1/3)": "3", "1000^(1/3)": "9.9999999999999982", "1.05^12": "1.7958563260221301", "10^-5": "1.0000000000000001e-05",
 		"math.log10(1e15)": "15", "math.log(8)/math.log(2)": "3", "math.exp(1)": "2.7182818284590451", "math.tan(math.pi/4)": "0.99999999999999989",
 		"-2^2": "-4", "(-2)^3": "-8", "2^3^2": "512", "2^-1074": "4.9406564584124654e-324", "2^1024": "inf", "0^0": "1", "'2'^'3'": "8",
@@ -19,5 +21,7 @@ func TestNumbersAreAsInC(t *testing.T) {
 	if got := appendNumber(nil, 1e-7); string(got) != "1e-7" {
 		t.Errorf("a command is given %s", got)
 	}
+	expect(t, "local n = '5'\nreturn n + false", "user_script:2: attempt to perform arithmetic on a boolean value")
+	expect(t, "return 5 + 'five'", "user_script:1: attempt to perform arithmetic on a string value")
 	expect(t, "return 2^nil", "user_script:1: attempt to perform arithmetic on")
 }

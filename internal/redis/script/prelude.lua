@@ -36,7 +36,8 @@ local function unless_viewed(change)
 end
 
 local sandbox = view(globals)
-getmetatable("").__metatable = view({ __index = view(string) })
+local of_strings = getmetatable("")
+of_strings.__metatable = view({ __index = view(string) })
 
 local harmless = "assert error getmetatable ipairs next rawequal select tostring type unpack xpcall"
 for name in (harmless .. " _VERSION"):gmatch("%S+") do
@@ -226,6 +227,29 @@ function globals.tonumber(...)
   return tonumber(...) or go.tonumber(...)
 end
 
+-- The interpreter's operators take only the numerals that its own tonumber does, and so no infinite score.
+for event, operate in pairs({
+  __add = function(a, b) return a + b end,
+  __sub = function(a, b) return a - b end,
+  __mul = function(a, b) return a * b end,
+  __div = function(a, b) return a / b end,
+  __mod = function(a, b) return a % b end,
+  __unm = function(a) return -a end,
+  __pow = math.pow,
+}) do
+  of_strings[event] = function(a, b)
+    local x, y = go.tonumber(a), go.tonumber(b)
+    if x and y then
+      return (operate(x, y))
+    end
+    local methods = type(b) == "table" and getmetatable(b)
+    if type(methods) == "table" and rawget(methods, event) then
+      return (methods[event](a, b))
+    end
+    error("attempt to perform arithmetic on a " .. (x and type(b) or type(a)) .. " value")
+  end
+end
+
 local as_base = {
   __pow = function(box, exponent)
     if tonumber(exponent) then
@@ -353,6 +377,26 @@ end
 
 function cjson.decode(...)
   return (build(go.json_decode(...)))
+end
+
+cjson._NAME, cjson._VERSION = "cjson", "2.1.0"
+
+-- A copy's settings are in force only while one of its functions runs.
+function cjson.new()
+  local copy, settings = {}, nil
+  local function leave(others, ok, ...)
+    settings = go.json_swap(others)
+    if not ok then
+      error((...), 0)
+    end
+    return ...
+  end
+  for name, member in next, cjson do
+    copy[name] = type(member) ~= "function" and member or function(...)
+      return leave(go.json_swap(settings), pcall(member, ...))
+    end
+  end
+  return copy
 end
 
 local cmsgpack = {}

@@ -233,18 +233,28 @@ func TestRawgetSeesGlobalsAndLibraries(t *testing.T) {
 	expect(t, "return rawget(_G, 'redis') == redis and rawget(math, 'pi') == math.pi and rawget(_G, 'io') == nil and rawget({7}, 1)", ":7")
 }
 
-func TestLuaStillDiffersFromValkeys(t *testing.T) {
-	for source, want := range map[string]string{
-		"return tostring('inf' + 1)": "$3 inf",
-		"return cjson.encode({id=1,name=2,price=3,qty=4,sku=5,at=6,by=7,tax=8,note=9,tag=0})": `{"price":3,"id":1,"qty":4,"sku":5,"tag":0,"note":9,"by":7,"tax":8,"at":6,"name":2}`,
-		"return cjson.new().encode(7)": "$1 7",
-	} {
-		t.Run(source, func(t *testing.T) {
-			knownbug.Expect(t, "lua-differences", func(t testing.TB) {
-				if got, _ := run(t, source, false); !strings.HasSuffix(got, want) {
-					t.Errorf("got %q, want %q", got, want)
-				}
-			})
-		})
-	}
+func TestACopyOfCJSONHasItsOwnSettings(t *testing.T) {
+	expect(t, `
+		cjson.encode_number_precision(5)
+		local short, plain = cjson.new(), cjson.new().new()
+		short.encode_number_precision(2)
+		assert(not pcall(short.encode, short.encode) and short.decode('null') == cjson.null)
+		return short.encode(1/3) .. ' ' .. cjson.encode(1/3) .. ' ' .. plain.encode(1/3)`, "0.33 0.33333 0.33333333333333")
+	expect(t, "local json = cjson.new()\njson.decode('{')", "user_script:2: Expected object key string")
+}
+
+const encodeFields = "return cjson.encode({id=1,name=2,price=3,qty=4,sku=5,at=6,by=7,tax=8,note=9,tag=0})"
+
+// Scripts store such texts as members, and build them again to remove them. So no process or release may differ.
+func TestTheOrderOfFieldsIsPinned(t *testing.T) {
+	expect(t, encodeFields, `{"sku":5,"tag":0,"price":3,"at":6,"qty":4,"note":9,"tax":8,"name":2,"by":7,"id":1}`)
+}
+
+func TestFieldsAreInValkeysOrder(t *testing.T) {
+	knownbug.Expect(t, "lua-differences", func(t testing.TB) {
+		const want = `{"price":3,"id":1,"qty":4,"sku":5,"tag":0,"note":9,"by":7,"tax":8,"at":6,"name":2}`
+		if got, _ := run(t, encodeFields, false); !strings.HasSuffix(got, want) {
+			t.Errorf("got %q, want %q", got, want)
+		}
+	})
 }
