@@ -85,7 +85,7 @@ func typed(err error) error {
 		err = storedError(outcome)
 	}
 	for prefix, known := range errorsByPrefix {
-		if strings.HasPrefix(err.Error(), prefix) {
+		if code(err) == prefix || code(err) == "ERR" && strings.HasPrefix(err.Error(), prefix) {
 			return fmt.Errorf("%w: %w", known, err)
 		}
 	}

@@ -13,3 +13,9 @@ func TestFullDisksSettleNoEarlierAttempt(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestOnlyAWholeCodeGivesATypedError(t *testing.T) {
+	if err := typed(storedError("ERASED_CART from a script")); errors.Is(err, ErrErased) {
+		t.Errorf("got %v, which says that the write has run", err)
+	}
+}

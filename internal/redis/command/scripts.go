@@ -80,7 +80,9 @@ func eval(r *Runner, args [][]byte) error {
 		// As in Valkey, a script's error undoes nothing, so it is just a reply. HS.DO undoes all.
 		text, failed := reply.Failure()
 		if failed {
-			host.failure = replyError(text)
+			if host.failure = replyError(text); r.atomic && passesForTheClusters(text) {
+				host.failure = "ERR " + replyError(text)
+			}
 		}
 		if r.failure = cmp.Or(r.failure, host.failure); failed && r.atomic {
 			err = host.failure
@@ -92,6 +94,12 @@ func eval(r *Runner, args [][]byte) error {
 		r.stopScript(stopped)
 	}
 	return err
+}
+
+// passesForTheClusters reports whether a client would take a script's own error for word of what became of its request.
+func passesForTheClusters(text string) bool {
+	code, _, _ := strings.Cut(text, " ")
+	return slices.Contains([]string{"TRYAGAIN", "UNKNOWN", "LOADING", "BADTOKEN", "ERASED", "STORED"}, strings.TrimSuffix(code, ":"))
 }
 
 func (r *Runner) stopScript(why error) {

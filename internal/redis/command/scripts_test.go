@@ -188,3 +188,14 @@ func TestAScriptHasMoreStepsButNoMoreWrites(t *testing.T) {
 	h.expect(program(Multi, "eval return 0; del"+strings.Repeat(" {p}k", 2*MaxHomeSteps)), "*2 $-1 :0") // which has no limit on time
 	h.expect(program(Multi, "eval return 0; mset"+strings.Repeat(" {p}k v", maxWrites+1)), "-ERR transaction exceeds the limit on work…")
 }
+
+func TestAScriptsOwnErrorSaysNothingOfItsRequestsFate(t *testing.T) {
+	h := newHome(t)
+	for text, want := range map[string]string{
+		"UNKNOWN user": "-ERR UNKNOWN user", "TRYAGAIN: later": "-ERR TRYAGAIN: later", "ERASED cart": "-ERR ERASED cart", "UNKNOWNS two": "-UNKNOWNS two",
+	} {
+		commands := [][][]byte{{[]byte("eval"), []byte("return {err = ARGV[1]}"), []byte("0"), []byte(text)}}
+		h.expect(&Program{Mode: Atomic, Commands: commands}, want)
+		h.expect(&Program{Mode: Single, Commands: commands}, "-"+text)
+	}
+}
