@@ -28,11 +28,31 @@ func (o *object) cutByRewriting(rank, n int) (done bool) {
 	if len(kept) > most || o.r.refusal != nil {
 		return false
 	}
-	deadline := o.deadline
+	deadline, noted := o.deadline, o.logsEdits() && o.noteCut(rank, n)
 	o.become(o.kind)
-	o.deadline = deadline
 	o.splice(0, 0, kept)
+	o.deadline, o.replaced = deadline, !noted
 	return true
+}
+
+// noteCut lists for a feed what a cut removes, unless that is too much to read or to log. It takes none of the program's steps.
+func (o *object) noteCut(rank, n int) (fits bool) {
+	if o.kind == listKind {
+		o.noteSplice(rank, n, nil)
+		return true
+	}
+	r := o.r
+	defer func(steps int) { r.stepsLeft = steps }(r.stepsLeft)
+	r.stepsLeft = MaxReadSteps
+	o.walk(rank, ascending, func(e entry) bool {
+		if n--; o.kind == streamKind {
+			e.name = idOf(e.name).appendText(nil)
+		}
+		o.noteRemoved(e.name)
+		fits = MaxReadSteps-r.stepsLeft < MaxHomeSteps && len(o.edits) < MaxValueBytes/pieceBytes
+		return n > 0 && fits
+	})
+	return fits
 }
 
 // removable returns how many of a stream's oldest entries the program has the steps to remove.

@@ -34,3 +34,23 @@ func TestALongCollectionCanBeCutDownToAFewMembers(t *testing.T) {
 	h.check("ltrim {p}l 59000 -2", "+OK")
 	h.expect(program(Multi, "lpop {p}l; rpop {p}l; llen {p}l"), "*3 $6 m59000 $6 m59998 :997")
 }
+
+// A reader that acts on each added member must not be given the old ones again.
+func TestALargeTrimReachesAFeedAsWhatItRemoved(t *testing.T) {
+	const members = 12_000
+	h := newFedHome(t)
+	h.fill("zadd", "{p}z", members)
+	h.fill("rpush", "{p}l", members)
+	for range members / 1000 {
+		h.expect(program(Multi, strings.Repeat("xadd {p}s * f v;", 999)+"xadd {p}s * f v"), "*1000 …")
+	}
+	h.expectNews("ltrim {p}l 11990 -1", "[key {p}l op update type list at 0 cut 11990 version 1]")
+	for text, want := range map[string][2]int{"zremrangebyrank {p}z 10 -1": {0, members - 10}, "xadd {p}s maxlen 11 * f v": {1, members - 10}} {
+		h.relay(program(Single, text))
+		news := fmt.Sprint(h.news())
+		if got := [2]int{strings.Count(news, " +"), strings.Count(news, " -")}; got != want || strings.Contains(news, "op set") {
+			t.Errorf("%s adds and removes %v: %.100s", text, got, news)
+		}
+	}
+	h.expect(program(Multi, "zcard {p}z; llen {p}l; xlen {p}s"), "*3 :10 :10 :11")
+}
