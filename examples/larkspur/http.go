@@ -13,11 +13,8 @@ import (
 	"github.com/homestead-db/homestead/client"
 )
 
-const (
-	tokenCookie = "larkspur_session"
-	// requestTimeout leaves room for a region's death and the takeover after it.
-	requestTimeout = 15 * time.Second
-)
+// requestTimeout leaves room for a region's death and the takeover after it.
+const requestTimeout = 15 * time.Second
 
 // validName keeps braces out of keys, where they would change the partition.
 var validName = regexp.MustCompile(`^[\w.-]{1,64}$`)
@@ -41,17 +38,16 @@ func newShop(store *client.Client) http.Handler {
 				http.Error(w, "names are 1 to 64 letters, digits, dots, dashes or underscores", http.StatusBadRequest)
 				return
 			}
-			// The cookie is all that a copy in another region needs to go on from here.
-			session := store.Session("")
-			if cookie, err := r.Cookie(tokenCookie); err == nil {
-				session = store.Session(cookie.Value)
+			session, err := resume(ctx, store, user, r)
+			var result any
+			if err == nil {
+				result, err = act(ctx, shopper{user, session}, r)
 			}
-			result, err := act(ctx, shopper{user, session}, r)
 			if errors.Is(err, client.ErrBadToken) {
 				session = store.Session("")
 				result, err = act(ctx, shopper{user, session}, r)
 			}
-			http.SetCookie(w, &http.Cookie{Name: tokenCookie, Value: session.Token(), Path: "/", HttpOnly: true, SameSite: http.SameSiteLaxMode})
+			keep(w, r, user, session.Token())
 			respond(w, result, err)
 		})
 	}

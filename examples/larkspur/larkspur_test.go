@@ -6,6 +6,7 @@ import (
 	"net/http/cookiejar"
 	"net/http/httptest"
 	"net/url"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -99,8 +100,27 @@ func TestATripAndARegionsDeath(t *testing.T) {
 	visit(west, "PUT", "/cart/tulips?quantity=-1", 400, "quantity must be a number from 0 to 99")
 	visit(west, "PUT", "/top-ups/p1?cents=1", 409, "that payment was made already, with another amount")
 	visit(west, "PUT", "/cart/orchids?quantity=1", 404, "we do not sell that")
-	address, err := url.Parse(west)
+	address, err := url.Parse(west + "/users/ada")
 	must(err)
-	jar.SetCookies(address, []*http.Cookie{{Name: tokenCookie, Value: "mangled", Path: "/"}})
+	jar.SetCookies(address, []*http.Cookie{{Name: jar.Cookies(address)[0].Name, Value: "mangled", Path: address.Path}})
 	visit(west, "PUT", "/cart/seeds?quantity=1", 200, `{"seeds":1}`)
+
+	// An answer that reaches the browser after a later one takes nothing away from her session.
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, address.String(), nil)
+	must(err)
+	slow, err := http.DefaultClient.Do(request)
+	must(err)
+	must(slow.Body.Close())
+	visit(west, "PUT", "/cart/seeds?quantity=2", 200, `{"seeds":2}`)
+	latest := jar.Cookies(address)
+	jar.SetCookies(address, slow.Cookies())
+	for _, cookie := range latest {
+		if !slices.ContainsFunc(jar.Cookies(address), func(c *http.Cookie) bool { return c.Value == cookie.Value }) {
+			t.Fatal("the slow answer has put back an older token")
+		}
+	}
+	visit(north, "GET", "", 200, `{"balance_cents":100,"cart":{"seeds":2}}`)
+	if left := jar.Cookies(address); len(left) != 1 {
+		t.Errorf("her cookies are %v", left)
+	}
 }
