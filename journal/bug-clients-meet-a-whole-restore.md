@@ -1,22 +1,19 @@
-# Clients that come before a whole restore has ended
+# Clients that came before a whole restore had ended
 
-**Found by** a model, listing the manual's warnings. **Partly open.**
+**Found by** a model, listing the manual's warnings.
 
-## Their writes were overwritten
+**The problem.** A key that was yet to be restored read as absent. The restore then put the backup's value over a client's confirmed write, and reported success.
 
-A restore checked only at its start that the cluster was empty. It then put the backup's values over a client's confirmed write, and reported success.
+**The cause.** A restore checked only at its start that the cluster was empty.
 
-**Fix.** A user who fits in one write is loaded with the step `fill`, which fails if a key exists with another record. A repeat finds the same record, and passes. A larger user must have no keys as their fence goes up, and no client can write after that. The restore stops and names the user, with nothing of theirs changed.
+**The fix.** The cluster has a fence, which a restore raises before it counts the keys, and lifts when every shard is done. Meanwhile a home refuses all but the restore's steps, erasures and moves, and other regions leave reads to the home. `SCAN` is refused, restored sends wait, and status says why and exits with 1.
 
-Skipping the key and going on was rejected. A run that was killed afterwards would leave no trace of a user who is incomplete.
+The fence is a field of the feeds' catalog. Each lane has its own copy of that, so no shard depends on another. Added lanes and repairs already copy it, and a late order cannot replace a later one. A replica serves no local read until it has read its catalogs, and withdraws its view as a fence goes up.
 
-**Cost.** If a second run is started on the same shards, the first may take its keys for a client's, and stop. The same command goes on.
+A run may be paused anywhere, and must not fence a cluster that another has finished. So `HS.FENCE` names the version that the run read before it looked at the note, and every order makes a new version. A run that fails lifts the fence, unless some run has begun to write. If an operator lifts it, the restore refuses to go on.
 
-**Test.** `TestAWholeRestoreOverwritesNoEarlyClientsWrite`.
+**What did not work.** The first fix had each step fail on a key that a client had written. That could not see a deletion, or tell a large user's keys from an earlier run's, and did nothing for reads. Having every process read the restore's note would have made all shards depend on one.
 
-## Left
+**The cost.** A restore takes three orders to every lane, of about half a second each. One that is given up leaves the cluster refusing clients until `HS.FENCE OFF`. There is no fence before `finish-upgrade`, or with v0.7.0's `restore`. `DBSIZE` counts the keys so far. An import has no such fence, as it is meant for a cluster that is in use: a key that it has yet to copy has never been the cluster's.
 
-- A run that resumes a shard cannot tell a large user's keys from those that an earlier run wrote, and overwrites them. Nor does it see a change that leaves a collection's record as it was, or a deletion.
-- A key that is yet to be restored reads as absent, as it does during an import. The same test has that as a known bug.
-
-The cure for both is for every process to refuse clients while the restore's note exists. That was not tried. The note is in one shard, so a process that starts would have to read it before it served any other. That would make all shards of every cluster depend on that one. A mark in each shard's own log would not.
+**Tests.** `TestAWholeRestoreKeepsClientsAway`, and `TestRestoresFencesUnderFaults` in the simulation.

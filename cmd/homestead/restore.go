@@ -20,7 +20,7 @@ func newRestoreCommand() *cobra.Command {
 		Long: `Fill a new cluster from a backup, or restore chosen users into a running one.
 
 Without --partition or --match, the cluster at --addr must be founded and empty.
-It may have any regions, nodes and shards. Keep clients away until the restore
+It may have any regions, nodes and shards. It refuses clients until the restore
 has ended. If it is interrupted, the same command goes on.
 
 With either, the chosen keys are written into the cluster as new writes, each
@@ -111,6 +111,9 @@ func reportRestore(cmd *cobra.Command, r restore.Result) error {
 	}
 	if r.Partial > 0 {
 		err = errors.Join(err, fmt.Errorf("%d partitions, such as %.64q, were themselves being restored at that moment: restore them from another, with --replace", r.Partial, r.PartialExample))
+	}
+	if r.HadNote {
+		err = errors.Join(err, fmt.Errorf("left out partition %q; unless a client made it, the cluster was itself being filled at that moment, and lacked some keys", restore.NoteKey))
 	}
 	if r.Exist > 0 {
 		err = errors.Join(err, fmt.Errorf("left %d partitions alone, such as %.64q, as they have some of the chosen keys: add --replace, or narrow the choice with --match", r.Exist, r.Example))

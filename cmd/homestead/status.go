@@ -30,8 +30,8 @@ func newStatusCommand() *cobra.Command {
 		Long: `Show who can read and write, what is wrong, and what to do.
 
 It gets the list of nodes from the node or gateway at --addr, and then asks each
-of them. The exit status is 1 unless the whole cluster is healthy, and any
-backup is keeping up.`,
+of them. The exit status is 1 unless the whole cluster is healthy, any backup
+is keeping up, and no restore is keeping clients away.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			options, err := target.options(cmd)
@@ -51,6 +51,8 @@ backup is keeping up.`,
 			}
 			if err == nil && !cluster.Healthy {
 				return errors.New("the cluster is not healthy")
+			} else if err == nil && cluster.Restoring() {
+				return errors.New("a restore is unfinished")
 			} else if err == nil && cluster.Backup.Fails() {
 				return errors.New("the backup is failing")
 			}

@@ -3,45 +3,75 @@ package cluster
 import (
 	"fmt"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/homestead-db/homestead/internal/lab/dev"
 	"github.com/homestead-db/homestead/internal/lab/dev/devtest"
-	"github.com/homestead-db/homestead/internal/lab/knownbug"
 	"github.com/homestead-db/homestead/internal/lab/noise"
 )
 
-func TestAWholeRestoreOverwritesNoEarlyClientsWrite(t *testing.T) {
-	const key = "balance:{a}" // of the second shard
-	for name, orders := range map[string]int{"a small user": 0, "a large user": 3} {
-		t.Run(name, func(t *testing.T) {
-			url := "file://" + filepath.Join(t.TempDir(), "backups")
-			old := startWith(t, dev.Options{Shards: 2, Workload: twoNearRegions()})
-			old.surely(usWest, "SET", key, "old")
-			for i := range orders {
-				old.surely(usWest, "SET", fmt.Sprint(key, i), noise.Of(key, 90_000))
+// expectFenced fails if a request gets an answer, in any region.
+func (w world) expectFenced(words ...any) {
+	w.Helper()
+	for _, region := range w.cluster.Regions {
+		w.eventually("the refusal", func() error {
+			reply := w.do(region, words...)
+			if reply.Err() == nil {
+				w.Fatalf("amid a restore, %v gives %v in %s", words, reply.Val(), region)
+			} else if strings.Contains(reply.Err().Error(), "is being restored") {
+				return nil
 			}
-			old.expectTool(true, "has every write", "backup", "create", "--to", url, "--addr", old.addrIn(usWest))
-
-			w := open(t, devtest.Start(t, dev.Options{Shards: 1, Workload: twoNearRegions()}).ManifestPath())
-			restore := []string{"restore", "--from", url, "--addr", w.addrIn(usWest)}
-			read := func() string { return w.strongly(usWest, key, []any{"GET", key}) }
-			w.expectTool(true, "not finished", append(restore, "--shards", "0")...)
-			early := w.surely(usWest, "EXISTS", key)
-			w.surely(usWest, "SET", key, "confirmed")
-			w.expectTool(false, "a client has written", restore...)
-			w.awaitText("[confirmed]", read)
-			w.surely(usWest, "DEL", key)
-			w.surely(usWest, "HS.LOAD", key, 1, 0, "fence", "*") // as a run leaves it that is interrupted while the user has more keys
-			w.expectTool(true, "Restored", restore...)
-			w.awaitText("[old]", read)
-			t.Run("nor lets it read", func(t *testing.T) {
-				knownbug.Expect(t, "clients-meet-a-whole-restore", func(t testing.TB) {
-					if early == int64(0) {
-						t.Error("a key that was yet to be restored read as absent")
-					}
-				})
-			})
+			return reply.Err()
 		})
 	}
+}
+
+// awaitVerdict returns once `homestead status` says something.
+func (w world) awaitVerdict(succeeds bool, text string) {
+	w.eventually(text, func() error {
+		if output, err := w.tool("status", "--addr", w.addrIn(usWest)); (err == nil) != succeeds || !strings.Contains(output, text) {
+			return fmt.Errorf("status says %s", output)
+		}
+		return nil
+	})
+}
+
+func TestAWholeRestoreKeepsClientsAway(t *testing.T) {
+	const key = "balance:{a}" // of the second shard
+	url := "file://" + filepath.Join(t.TempDir(), "backups")
+	old := startWith(t, dev.Options{Shards: 2, Workload: twoNearRegions()})
+	old.surely(usWest, "SET", key, "old")
+	for i := range 3 {
+		old.surely(usWest, "SET", fmt.Sprint(key, i), noise.Of(key, 90_000))
+	}
+	old.expectTool(true, "has every write", "backup", "create", "--to", url, "--addr", old.addrIn(usWest))
+
+	w := open(t, devtest.Start(t, dev.Options{Shards: 2, Workload: twoNearRegions()}).ManifestPath())
+	restore := []string{"restore", "--from", url, "--addr", w.addrIn(usWest)}
+	read := func() string { return w.strongly(usWest, key, []any{"GET", key}) }
+	w.expectTool(false, "2001", append(restore, "--at", "2001-01-01T00:00:00Z")...)
+	w.surely(usWest, "DEL", key) // as a restore that has written nothing leaves no fence
+
+	w.expectTool(true, "not finished", append(restore, "--shards", "0")...)
+	w.expectFenced("SET", key, "early") // after which no region's copy is from before the restore
+	w.expectFenced("EXISTS", key)
+	w.expectFenced("HGETALL", key)
+	w.expectFenced("SCAN", 0, "MATCH", key)
+	w.awaitVerdict(false, "A whole restore has not finished")
+	w.surely(usWest, "HS.LOAD", key, 1, 0, "fence", "*") // as a run leaves it that is interrupted while the user has more keys
+	w.expectTool(true, "Restored", restore...)
+	w.awaitText("[old]", read)
+	w.awaitVerdict(true, "is healthy")
+
+	w.surely(usWest, "DEL", key, key+"0", key+"1", key+"2")
+	w.awaitText("0", func() string { return fmt.Sprint(w.do(usWest, "DBSIZE").Val()) })
+	w.expectTool(true, "not finished", append(restore, "--shards", "0")...)
+	w.surely(usWest, "HS.FENCE", "OFF")
+	w.surely(usWest, "SET", key, "confirmed")
+	w.expectTool(false, "has been open to clients", restore...)
+	w.awaitText("[confirmed]", read)
+
+	w.surely(usWest, "HS.LOAD", key, 1, 0, "fence", "*")
+	w.awaitVerdict(false, `the clients of partition "a"`)
 }

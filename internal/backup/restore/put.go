@@ -3,7 +3,6 @@ package restore
 import (
 	"context"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -47,19 +46,12 @@ func (s *sender) put(p *archive.Partition, nonce uint64, resumes bool) error {
 	pieces := u.pieces(pieceBytes, pieceWrites)
 	fenced := s.fences && (len(pieces) > 1 || p.Fenced())
 	var stages [][]load.Command
-	step := command.LoadPut
-	if fenced {
-		opening := []load.Command{u.step(nonce, command.LoadVacant, []byte("*")), u.step(nonce, command.LoadFence, []byte("*"))}
-		if resumes { // any keys may be an earlier run's
-			opening = opening[1:]
-		}
-		stages = append(stages, []load.Command{once(u, opening...)}) // a late repeat would stay for good
-	} else if s.fences {
-		step = command.LoadFill
+	if fenced { // All runs give the same id, or one could fence a user whom another has finished.
+		stages = append(stages, []load.Command{load.Atomically(u.name, []any{"ONCE", fmt.Sprint("restore ", nonce)}, u.step(nonce, command.LoadFence, []byte("*")))})
 	}
 	var first, closing []load.Command
 	for _, piece := range pieces {
-		if write := u.step(nonce, step, piece.effects); !piece.closes {
+		if write := u.step(nonce, command.LoadPut, piece.effects); !piece.closes {
 			first = append(first, write)
 		} else if closing = append(closing, write); len(closing) == maxWaiting {
 			stages, first, closing = append(stages, first, closing), nil, nil
@@ -104,12 +96,10 @@ func (s *sender) sendStages(to *load.Server, name []byte, stages [][]load.Comman
 	return nil
 }
 
-// unlessErased also passes a step that has run under its ONCE id with an earlier deadline.
+// unlessErased also passes a step that has run under its ONCE id with an earlier deadline. One that came too late has not used its id.
 func unlessErased(reply *redis.Cmd) error {
 	if redis.HasErrorPrefix(reply.Err(), command.LoadErasedCode) || redis.HasErrorPrefix(reply.Err(), "ONCE id was already used") {
 		return nil
-	} else if redis.HasErrorPrefix(reply.Err(), command.LoadExistsCode) {
-		return errors.New("a client has written keys of this partition, which the restore would overwrite: keep clients away, and delete those keys")
 	}
 	return reply.Err()
 }

@@ -63,6 +63,8 @@ type Result struct {
 	// Partial users, such as PartialExample, were themselves being restored at the moment.
 	Partial        int64
 	PartialExample []byte
+	// HadNote says that the moment has keys in the partition of NoteKey, which were left out.
+	HadNote bool
 }
 
 func (r *Result) notePartial(p *archive.Partition) {
@@ -80,6 +82,7 @@ type job struct {
 	moment  *archive.Moment
 	cluster *pull.Cluster
 	fences  bool
+	raised  bool // it has ordered the cluster's fence up
 	lease   *lease
 	near    *load.Server
 	homes   map[string]*load.Server // by region

@@ -1,7 +1,6 @@
 package restore
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -72,6 +71,16 @@ func (j *job) readNote(ctx context.Context) (map[string]string, error) {
 // was paused after finding the cluster empty may note it when another has finished, and clients have come.
 func begun(note map[string]string) bool { return note[planField] != "" && len(note) > 1 }
 
+// written reports whether one has begun a shard, and so may have stored keys.
+func written(note map[string]string) bool {
+	for field := range note {
+		if field != planField && !strings.HasPrefix(field, runField) {
+			return begun(note)
+		}
+	}
+	return false
+}
+
 // readNoteOrRefuse returns the note, of a cluster that is being filled or else has no other key.
 func (j *job) readNoteOrRefuse(ctx context.Context) (map[string]string, error) {
 	keys, err := j.near.Count(ctx) // first, as they may be those of another machine, which has just begun
@@ -82,7 +91,7 @@ func (j *job) readNoteOrRefuse(ctx context.Context) (map[string]string, error) {
 	if note[planField] != "" {
 		keys--
 	}
-	if err != nil || begun(note) || keys <= 0 {
+	if err != nil || written(note) || keys <= 0 {
 		return note, err
 	}
 	return nil, fmt.Errorf("the cluster has %d keys, and a whole restore only fills an empty one; to restore chosen users, give --partition or --match", keys)
@@ -108,7 +117,15 @@ func (j *job) agree(ctx context.Context, a *archive.Archive, note map[string]str
 }
 
 func (j *job) restoreWhole(ctx context.Context, a *archive.Archive) error {
-	note, err := j.readNoteOrRefuse(ctx)
+	err := j.fillAll(ctx, a)
+	if err != nil {
+		return errors.Join(err, j.liftNeedlessFence(ctx))
+	}
+	return nil
+}
+
+func (j *job) fillAll(ctx context.Context, a *archive.Archive) error {
+	note, err := j.raiseFence(ctx, a.AllShards())
 	if err != nil {
 		return err
 	}
@@ -135,6 +152,9 @@ func (j *job) restoreWhole(ctx context.Context, a *archive.Archive) error {
 	}
 	var left int
 	err = j.signedIn(ctx, p, func(ctx context.Context) error {
+		if _, err := j.raiseFence(ctx, a.AllShards()); err != nil { // which no run that fails will lift from here on
+			return err
+		}
 		err := j.pass(ctx, "restoring", undone(j.Shards, note), func(ctx context.Context, shard topology.Shard) error {
 			return j.fill(ctx, shard, p.nonce)
 		})
@@ -159,6 +179,8 @@ func (j *job) restoreWhole(ctx context.Context, a *archive.Archive) error {
 	}
 	if err := j.endOthers(ctx, note); err != nil {
 		return err
+	} else if err := j.liftFence(ctx, p); err != nil {
+		return fmt.Errorf("%w; the same command goes on from here", err)
 	}
 	return do(ctx, j.near, "DEL", NoteKey).Err()
 }
@@ -213,7 +235,10 @@ func (j *job) fill(ctx context.Context, shard topology.Shard, nonce uint64) erro
 	}
 	s, notedAt, visited := j.newSender(ctx), time.Now(), 0
 	err = moment.Each(ctx, shard, func(p *archive.Partition) error {
-		if visited++; visited <= skipped || bytes.Equal(p.Name, []byte(NoteKey)) {
+		if visited++; string(p.Name) == NoteKey {
+			j.count(func(r *Result) { r.HadNote = j.userOf(p).Keys > 0 })
+			return nil
+		} else if visited <= skipped {
 			return nil
 		}
 		if err := s.put(p, nonce, resumes); err != nil || time.Since(notedAt) < noteInterval {

@@ -78,7 +78,7 @@ func (f *Finder) Find(lookups *call.Lookups) {
 			continue
 		}
 		header, err := sequencer.HomeFrom(g.Header, s.cluster, l.Partition, l.hash)
-		if l.Ready = err == nil && header.Fence == 0 && s.serves(header.Lane, l.Cursors); !l.Ready {
+		if l.Ready = err == nil && header.Fence == 0 && !s.fenced.Has(header.Lane.Native()) && s.serves(header.Lane, l.Cursors); !l.Ready {
 			continue
 		}
 		if l.Stored = g.Value; l.Stored != nil && !l.NoMove {

@@ -16,6 +16,7 @@ type view struct {
 	policy   *mobility.Policy
 	applied  lane.Vector
 	homes    topology.RegionSet // whose lanes may have users
+	fenced   topology.RegionSet // whose lanes a whole restore is filling
 	leaseEnd time.Duration
 	// until is when each lane stops being readable: its copy gets too old, or the
 	// leader's lease ends.
@@ -45,11 +46,12 @@ func (l *leader) publish() {
 	// A region that hears the others but cannot answer stays fresh. It refuses reads
 	// all the same, so that its callers move to one that also takes their writes.
 	isolated := l.replicator.Isolated()
-	v.homes = l.replicator.Membership().Homes()
+	fenced, known := l.relay.FencedLanes()
+	v.homes, v.fenced = l.replicator.Membership().Homes(), fenced
 	for id := range l.lanes.Logs {
 		log := &l.lanes.Logs[id]
 		v.epochs[id] = log.PointAt(log.Applied).Epoch
-		if freshUntil := l.replicator.FreshUntil(lane.ID(id)); l.floors[id].reach(log.Applied, freshUntil) && !isolated {
+		if freshUntil := l.replicator.FreshUntil(lane.ID(id)); l.floors[id].reach(log.Applied, freshUntil) && !isolated && known {
 			v.until[id] = min(freshUntil, v.leaseEnd)
 		}
 	}
@@ -84,4 +86,13 @@ func (c *Cell) stands(b basis) (seen lane.Vector, ancestry *lane.Ancestry, ok bo
 	current := c.view.Load()
 	now, timely := c.clock.In(b.era)
 	return seen, ancestry, timely && current != nil && current.spell == b.spell && now < current.leaseEnd
+}
+
+// heedFence withdraws a view from before a lane was fenced, as a read under way could find a part of the restore.
+func (c *Cell) heedFence() {
+	if v := c.view.Load(); v != nil {
+		if fenced, _ := c.relay.FencedLanes(); fenced&^v.fenced != 0 {
+			c.view.Store(nil)
+		}
+	}
 }

@@ -26,7 +26,8 @@ func (r *Relay) LacksFeeds(id lane.ID) bool {
 }
 
 func (k *knowledge) outdated(id lane.ID) bool {
-	return k.hasFeeds() && k.catalogs[id].Version < k.feeds().Version
+	latest := k.feeds()
+	return k.catalogs[id].Version < latest.Version && (k.hasFeeds() || latest.Fence != event.NeverRaised)
 }
 
 // NewestFeed returns the last in the latest catalog of any lane, or zero.

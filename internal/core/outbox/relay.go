@@ -135,6 +135,10 @@ func (r *Relay) take(id lane.ID, position lane.Position, events []byte) {
 			if r.noteSend(); r.courier != nil {
 				r.courier.hear(e)
 			}
+		case event.Fenced, event.Unfenced:
+			if r.courier != nil {
+				r.courier.fences.hear(string(e.Body), e.Kind == event.Fenced, r.env.Now())
+			}
 		case event.Installed:
 			if g := new(event.Catalog); event.Decode(bytes.Clone(e.Body), g) == nil {
 				r.learnCatalog(id, g)
@@ -261,7 +265,7 @@ func (r *Relay) Tick(now time.Duration) {
 		r.read(now)
 	}
 	onDuty := r.replica.Owns(r.duty)
-	if r.dated && !onDuty && !r.hasFeeds() {
+	if r.dated && !onDuty && !r.hasFeeds() && !r.fenceStands() {
 		r.courier, r.pump, r.repair, r.behindSince = nil, nil, nil, now
 		return
 	}

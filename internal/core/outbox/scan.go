@@ -26,6 +26,7 @@ type scanner struct {
 	// A restore stores a sender's sends in any order, and may not have stored their receivers yet. So
 	// only a scan that began after it had ended counts.
 	restoring, restored bool
+	fences              fences
 }
 
 // leave notes a send that stays in the store for now.
@@ -46,7 +47,10 @@ func (c *courier) awaitRestore() {
 func (c *courier) tickScanner(now time.Duration) {
 	switch {
 	case !c.due || c.busy || now < c.scanAt:
-	case c.restoring:
+	case c.restoring && c.feeds().Fence != event.NeverRaised:
+		c.restoring = c.fenceStands()
+		c.restored = !c.restoring
+	case c.restoring: // without a fence, as v0.7.0 does
 		key := []byte(event.RestoreKey)
 		c.busy, c.scanAt = true, now+restoreInterval
 		c.call(newCall(call.StrongRead, key, command.Program{Commands: [][][]byte{{[]byte("exists"), key}}}), func(exists resp.Value, err error) {
@@ -78,9 +82,15 @@ func (c *courier) scan() {
 		}
 	}
 	data, held, restored := c.replica.Store().Snapshot(), c.bytes, false
+	var fenced []string
 	var err error
+	lists := !c.fences.known
 	c.env.Background(func() {
 		defer data.Close()
+		if lists {
+			fenced, err = command.FencedPartitions(data, c.cluster.SlotsOf(c.shard))
+			lists = err == nil
+		}
 		err = command.Outboxes(data, c.cluster.SlotsOf(c.shard), func(s event.Send) {
 			to := &found[shardOf(c.cluster, &s)]
 			if to.open, restored = to.open && c.hasRoom(held, to.bytes), restored || s.Restored; to.open && !stuck[string(s.To)] {
@@ -90,6 +100,9 @@ func (c *courier) scan() {
 			}
 		})
 	}, func() {
+		if lists {
+			c.fences.learn(fenced, c.env.Now())
+		}
 		switch c.busy = false; {
 		case c.courier != c:
 		case restored && !c.restored:

@@ -26,6 +26,11 @@ type Status struct {
 	// These name what is late, and say why its last attempt failed.
 	SendTrouble string `json:"send_trouble,omitempty"`
 	FeedTrouble string `json:"feed_trouble,omitempty"`
+	// Fenced says that a whole restore is keeping clients away.
+	Fenced bool `json:"fenced,omitempty"`
+	// FencedPartition is the one that a restore has kept its clients from for longest, which is FencedSeconds at least.
+	FencedPartition string  `json:"fenced_partition,omitempty"`
+	FencedSeconds   float64 `json:"fenced_seconds,omitempty"`
 }
 
 // LateSeconds is how long a send or a change may take before that is worth an operator's notice.
@@ -36,6 +41,9 @@ func (s *Status) Add(other Status) {
 	s.Delivered, s.Failed, s.Gaps, s.Waiting = s.Delivered+other.Delivered, s.Failed+other.Failed, s.Gaps+other.Gaps, s.Waiting+other.Waiting
 	s.OldestSeconds, s.LagSeconds = max(s.OldestSeconds, other.OldestSeconds), max(s.LagSeconds, other.LagSeconds)
 	s.SendTrouble, s.FeedTrouble = cmp.Or(s.SendTrouble, other.SendTrouble), cmp.Or(s.FeedTrouble, other.FeedTrouble)
+	if s.Fenced = s.Fenced || other.Fenced; other.FencedSeconds > s.FencedSeconds {
+		s.FencedPartition, s.FencedSeconds = other.FencedPartition, other.FencedSeconds
+	}
 }
 
 // Status returns the relay's. Only one that is at work knows what is waiting.
@@ -45,6 +53,7 @@ func (r *Relay) Status() Status {
 	var sends, feeds delay
 	if r.courier != nil {
 		s.Waiting = r.courier.report(&sends, date.Latest)
+		r.courier.reportFences(&s)
 	}
 	if p := r.repair; p != nil && (r.hasFeeds() || len(p.catalog.Feeds) > 0) {
 		feeds.note(r.env.Now()-p.beganAt, "the repair of", p.troubled, p.trouble)

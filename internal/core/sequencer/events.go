@@ -16,6 +16,7 @@ type feeds struct {
 	known   bool
 	log     *command.Log // nil without feeds
 	version uint64
+	fenced  bool
 	// events are those of the running call, if it is to stand.
 	events []byte
 }
@@ -28,7 +29,7 @@ func (s *Sequencer) learnFeeds() (known bool) {
 }
 
 func (s *Sequencer) setFeeds(g *event.Catalog) {
-	if s.feeds.log, s.feeds.version = nil, g.Version; len(g.Feeds) > 0 {
+	if s.feeds.log, s.feeds.version, s.feeds.fenced = nil, g.Version, g.Fence == event.Raised; len(g.Feeds) > 0 {
 		s.feeds.log = &command.Log{Feeds: g.Feeds}
 	}
 }

@@ -20,6 +20,8 @@ func (c Cluster) Text(flags ...string) string {
 	verdict := "healthy"
 	if !c.Healthy {
 		verdict = "NOT healthy"
+	} else if c.Restoring() {
+		verdict = "sound, but a restore is UNFINISHED"
 	} else if c.Backup.Fails() {
 		verdict = "serving, but its backup is FAILING"
 	}

@@ -66,3 +66,33 @@ func TestAStepThatClearsIsBoundedInBytes(t *testing.T) {
 		t.Errorf("%d keys are left", n)
 	}
 }
+
+func TestALateStepLeavesItsOnceIDForTheRetry(t *testing.T) {
+	h := newHome(t)
+	for _, deadline := range []int64{h.env.NowMillis - 1, h.env.NowMillis + 20_000} {
+		p := program(Atomic, fmt.Sprint("hs.load {p} 3 0 fence * ", deadline))
+		p.Once = []byte("restore 3")
+		if reply, report := h.step(p); (report.Fence != 0) != (deadline > h.env.NowMillis) {
+			t.Errorf("with %d ms left, the step gives %q", deadline-h.env.NowMillis, reply)
+		}
+	}
+}
+
+func TestAScanPassesOverNoFencedPartition(t *testing.T) {
+	h := newHome(t)
+	expect := func(text string, refused bool) {
+		t.Helper()
+		reply, err := h.runner.Survey(program(Single, text), h.shard, allSlots, h.env.NowMillis, never, nil)
+		if err != nil || bytes.HasPrefix(reply, []byte("-TRYAGAIN")) != refused {
+			t.Errorf("%s gives %q, %v", text, reply, err)
+		}
+	}
+	all := fmt.Sprint("scan ", SurveyCursor(h.slot))
+	h.check("set {p}a 1", "+OK")
+	h.step(program(Atomic, "hs.load {p} 3 0 fence *; hs.load {p} 3 0 clear *"))
+	expect(all, true)
+	expect("scan 0 match {p}*", true)
+	expect("scan 0 match {q}*", false)
+	h.step(program(Atomic, "hs.load {p} 3 0 unfence -"))
+	expect(all, false)
+}

@@ -25,8 +25,6 @@ const (
 	LoadPut = "put"
 	// LoadAdd is LoadPut, but fails if one of the keys exists.
 	LoadAdd = "add"
-	// LoadFill is LoadAdd, but may be repeated: it fails only if a key has another record.
-	LoadFill = "fill"
 	// LoadClear deletes the keys that match a pattern, or many of them, and replies 1 if any are left.
 	LoadClear = "clear"
 	// LoadVacant fails if a key matches a pattern.
@@ -75,10 +73,11 @@ func load(r *Runner, args [][]byte) error {
 	case badNonce != nil || !ok || len(args) > 7:
 		return errLoadMalformed
 	case hasDeadline && r.latest() > deadline:
+		r.lapsed = true
 		return errLoadLate
 	case r.erasedAt() > erasedAt:
 		return errLoadErased
-	case is(step, LoadPut), is(step, LoadAdd), is(step, LoadFill):
+	case is(step, LoadPut), is(step, LoadAdd):
 		return r.loadPuts(data, nonce, step)
 	case is(step, LoadClear), is(step, LoadVacant):
 		return r.loadClear(data, is(step, LoadVacant))
@@ -171,7 +170,7 @@ func (r *Runner) loadRecord(w store.Write, renew func(id uint64) uint64, step []
 		c.id, c.salt = renew(c.id), (&object{record: c}).seed()
 	}
 	o := r.openToRemove(w.Key[hashBytes:])
-	if o.fed || o.exists && !is(step, LoadPut) && (is(step, LoadAdd) || !sameValue(o.record, c)) {
+	if o.fed || o.exists && is(step, LoadAdd) {
 		return 0, errLoadExists
 	} else if o.id == c.id { // a repeat, whose members stay
 		o.id = 0
@@ -180,11 +179,6 @@ func (r *Runner) loadRecord(w store.Write, renew func(id uint64) uint64, step []
 	o.record = c
 	r.closeObjects()
 	return c.id, nil
-}
-
-func sameValue(a, b record) bool {
-	a.version, a.changes = b.version, b.changes
-	return bytes.Equal(a.append(nil), b.append(nil))
 }
 
 // Matches reports whether a key matches a pattern of SCAN.

@@ -55,7 +55,7 @@ func TestLoadsMayComeInAnyOrderAndTwice(t *testing.T) {
 	for nonce, order := range slices.Repeat([][][]byte{slices.Concat(backward, pieces), slices.Concat(pieces, backward)}, 2) {
 		target.words("HS.LOAD", "{p}", "0", "0", LoadClear, "*")
 		for _, piece := range order {
-			if reply := target.words("HS.LOAD", "{p}", fmt.Sprint(nonce), "0", []string{LoadPut, LoadFill}[nonce/2], piece); reply != "+OK\r\n" {
+			if reply := target.words("HS.LOAD", "{p}", fmt.Sprint(nonce), "0", LoadPut, piece); reply != "+OK\r\n" {
 				t.Fatalf("a load gives %q", reply)
 			}
 		}

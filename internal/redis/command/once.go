@@ -68,7 +68,9 @@ func (r *Runner) hasOutcome(id []byte) bool {
 // run builds both replies. A second run could not be trusted to do the same: see sampleBucket.
 func (r *Runner) runFirst(p *Program, start savepoint, digest uint64) {
 	r.twin, r.remembering = twin{wanted: true, copied: start.out}, true
-	if r.runProgram(p); r.undeclared && r.env.Format >= sealsSince {
+	if r.runProgram(p); r.lapsed {
+		return
+	} else if r.undeclared && r.env.Format >= sealsSince {
 		seal, _ := p.seal()
 		digest ^= seal
 	}

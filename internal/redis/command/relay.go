@@ -40,6 +40,10 @@ func (r *Runner) runRelay(words [][]byte) (err error) {
 		result, err = r.takeParcel(op, padded[1])
 	case op == event.Define || op == event.Retire || op == event.Forget:
 		result, err = r.amendCatalog(op, padded[1], padded[2])
+	case op == event.Raise:
+		result, err = r.setFence(event.Raised, padded[1])
+	case op == event.Lift:
+		result, err = r.setFence(event.Lifted, padded[1])
 	case op == event.Adopt:
 		err = r.adoptCatalog(padded[1])
 	case op == event.Install:

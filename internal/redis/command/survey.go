@@ -151,6 +151,9 @@ func (r *Runner) Survey(p *Program, sh *store.Bank, slots topology.SlotRange, no
 // scanSlot advances to the next slot, or until the count runs out.
 func (s *survey) scanSlot(r *Runner, tx *store.Tx) {
 	end := s.visitTiers(r, tx)
+	if meetsFence(tx, s.hash, end) {
+		r.refuse(errScanFenced)
+	}
 	for i := range s.visits {
 		v := &s.visits[i]
 		if v.hash >= end {

@@ -60,6 +60,7 @@ var table = []struct {
 		{"hs.scan", -3, ReadOnly | Format6, oneKey, scanPartition, "key " + scanSyntax + " [TYPE type]", "Walks over the keys of the key's partition."},
 		{"hs.erase", 2, Write | Frees | Format6, oneKey, erase, "key", "Deletes the key's partition and its ONCE replies, and has their bytes purged from every disk."},
 		{"hs.load", -6, Write | Admin | Format6, oneKey, load, "key nonce erased-at step data [deadline]", "Writes a partition from a backup, for \"homestead restore\"."},
+		{"hs.fence", -1, Connection | Admin, noKeys, nil, "[ON version | OFF [version]]", "Shows or sets the fence by which \"homestead restore\" keeps clients from a cluster that it is filling."},
 		{"hs.admin", -2, Connection | Admin, noKeys, nil, "subcommand [arg ...]", "Carries an operator's request."},
 	}},
 	{"string", []row{

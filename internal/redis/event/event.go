@@ -31,6 +31,9 @@ const (
 	Installed
 	// Progressed has the shard's new Progress.
 	Progressed
+	// Fenced and Unfenced have the name of a partition that a restore writes in steps.
+	Fenced
+	Unfenced
 )
 
 // An Event is something that a write has done, beside its effects.
@@ -115,6 +118,9 @@ const (
 	Define Op = "define"
 	Retire Op = "retire"
 	Forget Op = "forget"
+	// Raise and Lift set the master's Fence, and reply with the Catalog. Given a version in decimal, they fail unless it has that.
+	Raise Op = "raise"
+	Lift  Op = "lift"
 	// Adopt takes a Catalog, and makes it the master if that is older.
 	Adopt Op = "adopt"
 	// Install takes a Catalog, and makes it a lane's.

@@ -34,7 +34,7 @@ func TestEncodingsArePinned(t *testing.T) {
 	for want, v := range map[string]wire.Value{
 		"8600010102030170":               &Event{Erased, []FeedID{2}, 3, []byte("p")},
 		"860001700171010201010163":       &Send{[]byte("p"), []byte("q"), 1, 2, true, [][]byte{[]byte("c")}},
-		"8600010102016601012a0304010005": &Catalog{1, []Feed{{2, "f", [][]byte{[]byte("*")}, 3, 4, true, false}}, 5},
+		"8600010102016601012a0304010005": &Catalog{1, []Feed{{2, "f", [][]byte{[]byte("*")}, 3, 4, true, false}}, 5, NeverRaised},
 		"86000102030000000000000000000000000000000000000000000109010405": &Progress{cursor, []Scan{{4, 5}}, true, 9, Cursor{}, nil},
 	} {
 		decoded := reflect.New(reflect.TypeOf(v).Elem()).Interface().(wire.Value)

@@ -61,13 +61,33 @@ type Catalog struct {
 	Feeds   []Feed
 	// Since is, in a lane's copy, a position after which the lane has always had some feed.
 	Since lane.Position
+	Fence Fence
 }
+
+// A Fence keeps clients from a cluster while a whole restore fills it. It is in the catalog, so that no lane need ask another.
+type Fence uint8
+
+// The numbers are stored.
+const (
+	NeverRaised Fence = iota
+	Raised
+	Lifted
+)
+
+func (f Fence) String() string { return [...]string{"unused", "on", "off"}[min(f, Lifted)] }
+
+// FencesSince is the format that brought fences.
+const FencesSince wire.Version = 7
+
+func (g *Catalog) needsFormat7() bool { return g.Fence != NeverRaised }
 
 // Code implements wire.Value.
 func (g *Catalog) Code(c *wire.Codec) {
 	wire.Int(c, &g.Version)
 	wire.Slice(c, &g.Feeds, MaxFeeds, (*Feed).Code)
-	wire.Int(c, &g.Since)
+	if wire.Int(c, &g.Since); c.Since(FencesSince) {
+		wire.Int(c, &g.Fence)
+	}
 }
 
 // Named returns nil if there is no such feed.

@@ -9,7 +9,7 @@ import (
 const (
 	// ErrorsKey is the stream that lists the sends that failed at their receivers. It has no user's values.
 	ErrorsKey = "homestead:send-errors"
-	// RestoreKey exists while a whole restore is filling the cluster. The sends that it restores wait until it is gone.
+	// RestoreKey has the progress of a whole restore, while that is filling the cluster.
 	RestoreKey = "homestead:restore"
 	// MaxSendBytes bounds the command in one HS.SEND.
 	MaxSendBytes = 1 << 20

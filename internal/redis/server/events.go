@@ -41,7 +41,7 @@ func (c *conn) hsClient(args [][]byte) error {
 	return c.ok()
 }
 
-// hsFeed runs HS.FEED, after the connection's earlier requests.
+// hsFeed runs HS.FEED.
 func (c *conn) hsFeed(args [][]byte) error {
 	right := access.Admin
 	if is(args[1], "list") || is(args[1], "info") {
@@ -49,7 +49,13 @@ func (c *conn) hsFeed(args [][]byte) error {
 	}
 	if err := c.require(right, "hs.feed "+lower(args[1])); err != nil {
 		return err
-	} else if err := c.server.regions().Membership().Check(c.server.options.Cluster); err != nil {
+	}
+	return c.orderCatalogs("HS.FEED", outbox.Admin.Run, args[1:])
+}
+
+// orderCatalogs runs a command that takes many calls, after the connection's earlier requests.
+func (c *conn) orderCatalogs(name string, run func(outbox.Admin, [][]byte) ([]byte, error), words [][]byte) error {
+	if err := c.server.regions().Membership().Check(c.server.options.Cluster); err != nil {
 		return refusalf("ERR %v", err)
 	} else if c.awaitCalls(); c.late() {
 		return refusal(tryAgain + call.Paused)
@@ -57,11 +63,11 @@ func (c *conn) hsFeed(args [][]byte) error {
 	admin := outbox.Admin{Cluster: c.server.options.Cluster, Do: c.server.submitAll, RESP3: c.resp3, Lanes: c.server.regions().Lanes}
 	var reply []byte
 	var err error
-	c.block(func() { reply, err = admin.Run(args[1:]) })
+	c.block(func() { reply, err = run(admin, words) })
 	if c.backlog.excuse(c.now); errors.As(err, new(outbox.Refusal)) {
 		return err
 	} else if err != nil {
-		return refusal(unknown + err.Error() + "; send the same HS.FEED again to finish it")
+		return refusal(unknown + err.Error() + "; send the same " + name + " again to finish it")
 	}
 	return c.reply(append(c.work.out, reply...))
 }
