@@ -21,14 +21,18 @@ func TestRunnerAgreesWithValkeyOnColdData(t *testing.T) {
 	compareSeeds(t, 20, func(t *testing.T, _ int, resp3 bool) target { return newRunner(t, resp3, true) })
 }
 
-// TestClusterAgreesWithValkey takes each seed through another node, so most
-// writes are forwarded to a home in another region.
-func TestClusterAgreesWithValkey(t *testing.T) {
+func TestClusterAgreesWithValkey(t *testing.T) { compareSeeds(t, 10, startCluster(t)) }
+
+// startCluster takes each seed through another node, so most writes are forwarded to a home in another region.
+// A pipeline can then take over a second, and a client that will wait so long has to say so.
+func startCluster(t *testing.T) (open func(t *testing.T, seed int, resp3 bool) target) {
 	valkeytest.Binary(t)
 	nodes := devtest.Start(t, dev.Options{}).Manifest().Nodes
-	compareSeeds(t, 10, func(t *testing.T, seed int, resp3 bool) target {
-		return connect(t, "tcp", nodes[seed*5%len(nodes)].Addr, resp3)
-	})
+	return func(t *testing.T, seed int, resp3 bool) target {
+		c := connect(t, "tcp", nodes[seed*5%len(nodes)].Addr, resp3)
+		c.do("client", "setname", "patient")
+		return c
+	}
 }
 
 // compareSeeds covers both protocols, and collections of three sizes: packed,

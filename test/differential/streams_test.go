@@ -8,9 +8,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/homestead-db/homestead/internal/lab/dev"
-	"github.com/homestead-db/homestead/internal/lab/dev/devtest"
-	"github.com/homestead-db/homestead/internal/lab/valkeytest"
 	"github.com/homestead-db/homestead/internal/redis/command"
 )
 
@@ -117,11 +114,7 @@ func TestStreamsAgreeWithValkeyOnColdData(t *testing.T) {
 }
 
 func TestClusterAgreesOnStreamsAndScripts(t *testing.T) {
-	valkeytest.Binary(t)
-	nodes := devtest.Start(t, dev.Options{}).Manifest().Nodes
-	open := func(t *testing.T, seed int, resp3 bool) target {
-		return connect(t, "tcp", nodes[seed*5%len(nodes)].Addr, resp3)
-	}
+	open := startCluster(t)
 	compareStreams(t, 5, open)
 	compareScripts(t, open)
 }

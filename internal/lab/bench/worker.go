@@ -90,7 +90,7 @@ func (w *worker) measuring() bool { return w.now >= w.origin }
 // step is done and nothing is left in flight.
 func (w *worker) loop(ctx context.Context, step func() (done, behind bool)) error {
 	sleep := alarm.Sleep
-	if runtime.GOMAXPROCS(0) < w.Threads() { // none can be spared for a sleeper
+	if runtime.GOMAXPROCS(0) < int(threads.Load()) { // none can be spared for a sleeper
 		sleep = time.Sleep
 	}
 	phase := time.Duration(w.nonce % uint64(tick)) // so that workers that share a core take turns

@@ -23,9 +23,11 @@ func serve(listener net.Listener, handle func(net.Conn)) (finish func()) {
 	}
 }
 
+// silence is how long either side waits for the other. A shorter stall is something to measure.
+const silence = 10 * time.Second
+
 // echo ends at any failure, which is the prober's to report.
 func echo(conn net.Conn) {
-	const silence = 10 * time.Second
 	defer conn.Close() //nolint:errcheck // nothing is lost
 	for buffer := make([]byte, 4<<10); conn.SetDeadline(time.Now().Add(silence)) == nil; {
 		n, err := conn.Read(buffer)

@@ -143,7 +143,7 @@ func timeTrips(ctx context.Context, peer Peer, duration time.Duration) (Timing, 
 		return Timing{}, err
 	}
 	defer conn.Close() //nolint:errcheck // nothing is lost
-	if err := conn.SetDeadline(end.Add(time.Second)); err != nil {
+	if err := conn.SetDeadline(end.Add(silence)); err != nil {
 		return Timing{}, err
 	}
 	message := make([]byte, 1<<10)
