@@ -14,6 +14,20 @@ A model ran the tests of real clusters three to five at a time on six cores, whe
 | `TestRepliesKeepTheirOrder` | A stream that falls half a second behind is shed as live traffic. | Its client says that it is redis-py, whose batches wait. |
 | Any on a real cluster | The simulation and ten models each compute on every core, beside them. | Those run at the lowest priority. |
 
+## Five more, after a failed run of CI
+
+CI failed three tests on a commit that had just passed, and a model then ran the others on starved cores, and with all their processes stopped for 2 s at a time.
+
+| Test | Cause | Change |
+|---|---|---|
+| `TestRuns/region_is_killed` | A generator's worker keeps its thread while it sleeps, if one can be spared. Each of 26 runs in one process thought so, and together they wanted more than its 32. Reads took 300 ms where they take 0.7, and at worst went out after the fault had ended. | The generator counts all the runs of its process. The test is unchanged. |
+| `TestClusterAgreesWithValkey` | One seed's pipelines take over a second on two cores, and a client that does not say that it waits is then refused, as the manual says. v0.7.0 fails in the same way. | Its connections are named `patient`. Any refusal still fails it. |
+| `TestARedirectWaitsForWhatIsStillComing` | See [the clients' tests](flaky-client-tests.md). | |
+| `TestAPurgeReachesTheBucket` | Pebble deleted a table between the test's listing and its reading. Asking why led to [a bug](bug-purge-ends-before-its-readers.md). | Such a table counts as empty. |
+| `TestProbeTimesEverythingAndLeavesNothing` | The probe of a machine failed if that stalled for a second at its end, though stalls are what it measures. | It waits for ten. The test is unchanged. |
+
+The test command also ran 32 packages at once, each as if it had all 32 cores, beside the compiler. It now runs six, and begins with the longest.
+
 ## Left
 
 The tests that expect no error at all from a real cluster cannot pass if the whole host stops for a second.
@@ -29,4 +43,5 @@ Since entries are compressed, a value of one repeated letter no longer fills a l
 ## Wrong guesses
 
 - The disk. Beside three clusters, and other work on the same device, no sync took over 250 ms.
+- That one stall of the whole machine had failed all three tests in CI. Two of them fail on starved cores alone, and the nodes had logged no pause.
 - That reading would show which known bugs' tests can pass by chance. It missed the one above.

@@ -5,6 +5,7 @@ import (
 	"io"
 	"maps"
 	"math/rand/v2"
+	"os"
 	"path"
 	"slices"
 	"strings"
@@ -50,8 +51,13 @@ func filesIn(disk vfs.FS, dir, pattern string) (paths []string) {
 	return paths
 }
 
+// contentOf is empty for a table that Pebble has deleted since it was listed.
 func contentOf(disk vfs.FS, path string) string {
-	return string(must(io.ReadAll(must(disk.Open(path)))))
+	file, err := disk.Open(path)
+	if errors.Is(err, os.ErrNotExist) && strings.HasSuffix(path, lsm.TableSuffix) {
+		return ""
+	}
+	return string(must(io.ReadAll(must(file, err))))
 }
 
 // flipBit changes a bit of the first file that has some text, where it has it.
