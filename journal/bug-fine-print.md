@@ -6,7 +6,7 @@
 |---|---|
 | A log holds nothing beyond a hole that no member can fill | Removed. A recovery [grafts](bug-outranked-tail.md) the later entries. |
 | Nor does the log of a shard whose folder cannot be opened | Removed, in the same way. |
-| Damage in a log's very last sync looks like a torn write | Removed for a flipped bit or a changed byte. It stays for a lost sector: see below. |
+| Damage in a log's very last sync looks like a torn write | Removed: see below. |
 | An adopted write is held only with its opening | Stays. [Two runs leave the same disks](epochs-and-orders.md#what-no-protocol-can-keep), and one must lose. |
 | What a cell fetches while it recovers counts once it has recovered | Removed. Entries that it logged are grafted, and a copy of the data that it loaded is [claimed](bug-copy-loaded-in-doubt.md). |
 | A node counts as a member once a sound region has heard of that | Stays. If no disk but its own names it, no recovery can know to wait for it, short of waiting for every node that may ever have been added. |
@@ -17,8 +17,6 @@
 
 Counting every visibly torn tail as a loss was tried on paper. Nodes sync on the same beats, so a power cut under load tears several at once, and the cluster would wait for an order.
 
-For a lost sector no cure is possible. Take a run in which power fails before a sync reaches the disk, and one in which the sync ends, is acknowledged, and its blocks are then zeroed. After a reboot the disks are the same, so the second is noticed only if the first counts as a loss too. Every power cut would then need an order. Acknowledging only after a second sync would move the doubt, at twice the latency, and still not bring the entry back. The next note closes the window within 200 ms, and a mark does after a mere crash.
+A lost sector leaves the same disk as a sync that the power cut short, so we first called a cure impossible. That overlooked the machine's other disk. [Its note](bug-snapshots-from-the-latest-run.md) now says that the sync had ended, before anything in it is acknowledged. A log that ends earlier has forgotten, and vouches for nothing. A torn sync was never noted, so a power cut still needs no order.
 
-**Test.** `TestRecoveryAdoptsWritesThatDamageHasCutOff`, `TestDamageInTheLastSyncIsNoTornWrite`, `TestATornWriteIsNoDamage`.
-
-**Open.** `TestASectorThatTheLastSyncHasLostIsNoTornWrite` is expected to fail.
+**Test.** `TestRecoveryAdoptsWritesThatDamageHasCutOff`, `TestDamageInTheLastSyncIsNoTornWrite`, `TestATornWriteIsNoDamage`, `TestASectorThatTheLastSyncHasLostIsNoTornWrite`.

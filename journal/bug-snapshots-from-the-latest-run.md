@@ -12,24 +12,37 @@ A replica took one shift for each run, which may last months.
 
 ## Fix
 
-It takes one every second while its log grows, and every four seconds otherwise. Without the second rule, a snapshot of any age would pass if the power failed just after an idle shard's first write. A node that is stopping takes one with every append, so no snapshot passes after a clean stop.
+The machine's roster also has the end of each replica's log. It is saved after each sync of the log, and that sync counts only then. So no snapshot that lacks anything acknowledged can pass. A replica takes a new shift for what its log's end does not show, such as a member's new folder or a shortened log.
+
+| Option | Verdict |
+|---|---|
+| A new shift every few seconds, saved in the background | Our first fix. Snapshots from the last four seconds before a power cut still passed. |
+| Write the roster at each sync, without syncing it | The power cut takes the write. |
+| Sync the roster beside the log | It can then say only that a sync has begun. A folder without that sync is either torn, which must need nobody, or a snapshot. |
+| The same, with the sync's records in the roster | It would settle that, but writes all data twice, and leaves it where no erasure looks. |
+| Ask the peers | In this fault, all who knew of the write are among those that went back. |
 
 A roster that cannot be saved shows nothing of later snapshots. So after a reboot, a folder does not count if its roster is still unwritable. A roster also begins to save as soon as it can, and status warns until then.
 
-A model that tested this found that a full disk passed the test of the cache, which wrote an empty file. A start now saves the roster itself. Without room it is overwritten in place, so a full disk neither hides a snapshot nor costs an order. The tests are `TestARosterThatTakesNoContentVouchesForNothing`, `folders/full_cache_lets_snapshots_pass.py` and `folders/read_only_cache_makes_a_power_cut_need_an_order.py`.
+A model that tested this found that a full disk passed the test of the cache, which wrote an empty file. A start now saves the roster itself. It is overwritten in place, so a full disk neither hides a snapshot nor costs an order. The tests are `TestARosterThatTakesNoContentVouchesForNothing`, `folders/full_cache_lets_snapshots_pass.py` and `folders/read_only_cache_makes_a_power_cut_need_an_order.py`.
 
 ## Cost
 
-A small file is synced about once a second, in the background. An idle node logs about 2 kB a second. Snapshots of running nodes that are put back in two regions now need an order.
+Every commit waits for a second, small sync, on the disk of the user's cache. If that disk hangs, the node steps aside as it does for its log's. Nine nodes shared one disk and three cores of a crowded host, with no delay on their links. In two runs each, a write's median was:
+
+| Clients | Before, ms | After, ms |
+|---|---|---|
+| 1 | 4.1 and 9.0 | 5.4 and 5.1 |
+| 16 | 7.2 and 12.8 | 18.5 and 11.9 |
+
+So the host's noise hid most of it. Snapshots of running nodes that are put back in two regions now need an order.
 
 ## What is left
 
-Two kinds of snapshot still pass, and so can hide two missing folders.
+A snapshot that is put back with the machine's note still passes, and so can hide two missing folders. Take two runs. In one, the power fails at the moment of the snapshots, and one disk in each of two regions dies. In the other, the four go on to confirm writes, and then two machines are put back whole, and two lack their folders. Every bit that the nodes can read is the same. The first run must need no operator, so nothing can wait in the second.
 
-**One that is put back with the machine's note.** Take two runs. In one, the power fails at the moment of the snapshots, and one disk in each of two regions dies. In the other, the four go on to confirm writes, and then two machines are put back whole, and two lack their folders. Every bit that the nodes can read is the same. The first run must need no operator, so nothing can wait in the second.
-
-**One from the last seconds before a power cut.** The same argument holds, unless each acknowledgement first waits for a sync of the note. That sync has to follow the log's, or a crash between them would blame a sound folder. It would double every commit's wait, and make each write depend on the disk of the user's cache. We did not build it, as the first kind would remain.
+So does one from while the roster could not be saved, if the cache is mended between the power cut and the next start. Status warns during that time.
 
 ## Tests
 
-`TestASnapshotFromTheLatestRunDoesNotPassForTheLatest`, `TestNoSnapshotPassesAfterACleanStop`, `TestAFolderThatServedUnnotedIsAheadOfTheRoster` and `folders/two_snapshots_hide_missing_folders.py`. `TestTwoSnapshotsWithTheirNotesHideNoMissingFolders` is expected to fail.
+`TestASnapshotFromTheLatestRunDoesNotPassForTheLatest`, `TestASnapshotFromJustBeforeTheLastWriteDoesNotPass`, `TestARosterHasAllThatWasSyncedAndNoMore`, `TestAFolderThatServedUnnotedIsAheadOfTheRoster`, and in `folders/`: `two_snapshots_hide_missing_folders.py` and `snapshot_from_the_last_moment_passes.py`. `TestTwoSnapshotsWithTheirNotesHideNoMissingFolders` is expected to fail.

@@ -33,7 +33,9 @@ func (g *Group) noteMemory() {
 }
 
 func (g *Group) saveMemory() {
-	g.noteMemory()
+	if g.noteMemory(); g.shift.term != 0 {
+		g.beginShift()
+	}
 	g.memoriesUnsaved++
 	g.env.AfterSync(func() { g.memoriesUnsaved-- })
 }
@@ -68,7 +70,8 @@ func (g *Group) regain() {
 		m.Missed, m.Former = false, 0
 		g.noteMemory()
 	}
-	if g.shift == (shift{}) || g.shift.began.Term.Generation() != g.log.last().Term.Generation() || forgot {
+	if g.shift.term == 0 || g.shift.term.Generation() != g.term.Generation() || forgot {
+		g.shift.term = g.term
 		g.beginShift()
 	}
 }

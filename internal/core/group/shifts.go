@@ -1,41 +1,56 @@
 package group
 
-import "time"
-
-// A snapshot of a folder is just like the folder, but for what has happened since. So a replica that has caught up
-// keeps syncing new shifts, which its machine then notes outside the folder. That outlasts a reboot, as no mark does.
-const (
-	// shiftTime is how long one lasts while the log grows, and idleShiftTime while it does not.
-	shiftTime     = time.Second
-	idleShiftTime = 4 * shiftTime
+import (
+	"github.com/homestead-db/homestead/internal/base/logpos"
+	"github.com/homestead-db/homestead/internal/storage/provenance"
 )
 
-// A shift is the replica's latest. It is zero until the replica has caught up after its start.
+// A snapshot of a folder is just like the folder, but for what has happened since. So a replica acknowledges nothing
+// until its machine has noted the folder's provenance.Progress, outside the folder. That outlasts a reboot, as no mark does.
+//
+// The log's end shows most progress. For all else, the folder takes a new shift.
+
+// A shift is what the replica last had its machine note.
 type shift struct {
-	began            Point // the log's end
-	ends, endsIfIdle time.Duration
+	// term is that in which the replica caught up with its generation. It is zero until it has, after its start.
+	term    Term
+	reached Point
 }
 
-// tickShift begins the next when that is due. A node that is stopping may have no time for a later one.
-func (g *Group) tickShift(now time.Duration) {
-	s := g.shift
-	if s == (shift{}) || g.log.memory.Forgot {
-		return
-	}
-	if due := now >= s.endsIfIdle || (now >= s.ends || g.withdrawn) && g.log.last() != s.began; due && !g.env.DiskStalled() {
+// noteProgress is for a replica that has appended to its log. It takes effect with the next sync.
+func (g *Group) noteProgress() {
+	if kept := g.lastKept(); kept.Before(g.shift.reached) || kept != g.log.last() && g.shift.term != 0 {
 		g.beginShift()
+	} else if kept != g.shift.reached {
+		g.tellMachine()
 	}
 }
 
-// beginShift has the folder record one first, so that no crash blames it. All of a node's end together, and share a sync.
+// beginShift has the folder record one first, so that no crash blames it.
 func (g *Group) beginShift() {
-	g.shift = shift{g.log.last(), g.env.Next(shiftTime), g.env.Next(idleShiftTime)}
-	if number, term := g.marks.NextShift(g.log.shard, g.log.memory.Shift), g.term; number != 0 {
+	if number := g.marks.NextShift(g.log.shard, g.log.memory.Shift); number != 0 && !g.log.memory.Forgot {
 		g.log.memory.Shift = number
 		g.noteMemory()
-		g.env.AfterSync(func() { g.marks.NoteShift(g.log.shard, number, term) })
+		g.tellMachine()
 	}
 }
 
-// HasServed reports whether the replica has had a shift on its machine, in whichever folder.
-func (g *Group) HasServed() bool { return g.marks.Supersedes(g.log.shard, 0) }
+// tellMachine leaves the note of another folder alone, until this one has caught up.
+func (g *Group) tellMachine() {
+	if m := &g.log.memory; !m.Forgot {
+		g.shift.reached = g.lastKept()
+		g.marks.NoteProgress(g.log.shard, provenance.Progress{Shift: m.Shift, Last: g.shift.reached}, g.shift.term)
+	}
+}
+
+// superseded reports whether the replica has got further on its machine than its folder shows.
+func (g *Group) superseded() bool {
+	lost := g.log.lost
+	if lost == unknownEnd {
+		lost = g.log.found.end
+	}
+	return g.marks.Supersedes(g.log.shard, provenance.Progress{Shift: g.log.memory.Shift, Last: logpos.Latest(g.lastKept(), lost)})
+}
+
+// HasServed reports whether the replica has made progress on its machine, in whichever folder.
+func (g *Group) HasServed() bool { return g.marks.Supersedes(g.log.shard, provenance.Progress{}) }

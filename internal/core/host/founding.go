@@ -20,6 +20,8 @@ const unfounded = "the cluster has not been founded, or its nodes' folders are m
 type Marks interface {
 	provenance.Watermarks
 	Bind(founding uint64)
+	// TakeProgress precedes a sync of the log. It returns nil, or else work on the machine's disk that must follow the sync.
+	TakeProgress() (save func())
 }
 
 // Founding returns the host's part in the cluster's founding.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/call"
+	"github.com/homestead-db/homestead/internal/core/group"
 	"github.com/homestead-db/homestead/internal/lab/history"
 	"github.com/homestead-db/homestead/internal/storage/marks"
 )
@@ -81,14 +82,13 @@ func (s *past) moveOn(next func(*process) site, nodes ...*process) {
 	s.settle()
 }
 
-// snapshot takes one of every running node, and lets the seconds pass in which the promises allow it to pass for the latest.
+// snapshot takes one of every running node.
 func (s *past) snapshot() (of func(*process) site) {
 	taken := map[*process]site{}
 	for _, p := range s.nodes() {
 		taken[p] = p.site()
 		s.sites[p] = append(s.sites[p], taken[p])
 	}
-	s.run(5 * second)
 	return func(p *process) site { return taken[p] }
 }
 
@@ -274,6 +274,60 @@ func TestASnapshotFromTheLatestRunDoesNotPassForTheLatest(t *testing.T) {
 	})
 }
 
+// The power fails as the very next write is confirmed.
+func TestASnapshotFromJustBeforeTheLastWriteDoesNotPass(t *testing.T) {
+	t.Parallel()
+	for _, damaged := range []bool{false, true} {
+		playPast(t, 2, func(s *past, west, east []*process) {
+			holders := []*process{west[0], west[2], east[0], east[2]}
+			back := s.reboot(others(s.nodes(), holders...)...)
+			s.confirm()
+			s.run(second)
+			snapshot := s.snapshot()
+			s.confirm()
+			last := s.boot(func(p *process) site {
+				at := snapshot(p)
+				if l := &at.folder.disk.(*model).log; damaged { // so that nothing says where it ended
+					l.spoil(len(l.records)-1, len(l.records))
+				}
+				return at
+			}, holders...)
+			s.run(100 * millisecond)
+			for _, p := range holders {
+				s.expect(p.cells()[0].Group().Forgot(), "the snapshot of %s passes for the latest", p.node.Name)
+			}
+			back()
+			s.run(8 * second)
+			s.expect(s.wait(s.read(s.gateway(usWest), s.user, history.Session)).Outcome == history.Refused, "old data was served")
+			s.boot(last, holders...)
+		})
+	}
+}
+
+// The log itself reports no damage, and just ends before that sync.
+func TestASectorThatTheLastSyncHasLostIsNoTornWrite(t *testing.T) {
+	t.Parallel()
+	playPast(t, 2, func(s *past, west, east []*process) {
+		holders, acknowledged := []*process{west[0], west[2], east[0], east[2]}, map[*process]group.Point{}
+		back := s.reboot(others(s.nodes(), holders...)...)
+		s.confirm()
+		for _, p := range holders {
+			mark, _ := p.marks.Load(0)
+			acknowledged[p] = mark.Last
+		}
+		whole := s.boot(func(p *process) site {
+			at := p.site()
+			l := &at.folder.disk.(*model).log
+			kept := slices.IndexFunc(l.records, func(r record) bool { return headerOf(r).Point == acknowledged[p] })
+			l.records, l.synced = l.records[:kept], l.synced-(len(l.records)-kept)
+			return at
+		}, holders...)
+		back()
+		s.expectWaitFor(s.user, holders...)
+		s.boot(whole, holders...)
+	})
+}
+
 func TestNoSnapshotPassesAfterACleanStop(t *testing.T) {
 	t.Parallel()
 	playPast(t, 2, func(s *past, west, east []*process) {
@@ -352,6 +406,8 @@ func TestARegionThatWasGivenUpEmptiesNoOther(t *testing.T) {
 	t.Parallel()
 	playPast(t, 3, func(s *past, west, east []*process) {
 		copies := s.snapshot()
+		s.confirm()
+		s.run(second)
 		for range 2 {
 			s.giveUp(func(p *process) site { return s.onNewMachine(p.site()) })
 		}

@@ -27,7 +27,7 @@ func TestARosterThatTakesNoContentVouchesForNothing(t *testing.T) {
 		return table
 	}
 	table := boot()
-	table.NoteShift(0, 5, 0)
+	table.note(0, inShift(5), 0)
 	var limit syscall.Rlimit
 	if err := errors.Join(table.Close(), syscall.Getrlimit(syscall.RLIMIT_FSIZE, &limit)); err != nil {
 		t.Fatal(err)
@@ -37,7 +37,7 @@ func TestARosterThatTakesNoContentVouchesForNothing(t *testing.T) {
 	if err := errors.Join(unlimited, syscall.Setrlimit(syscall.RLIMIT_FSIZE, &limit), table.Close()); err != nil {
 		t.Fatal(err)
 	}
-	if !table.Supersedes(0, 5) {
+	if !table.Supersedes(0, inShift(5)) {
 		t.Error("a snapshot of any age would pass")
 	}
 }

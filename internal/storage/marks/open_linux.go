@@ -28,6 +28,9 @@ const (
 	unusedOffset  = addressOffset - wordBytes
 )
 
+// syncData has each write to a file be durable, though not its date.
+const syncData = syscall.O_DSYNC
+
 // maxGap is less than it takes to revert a machine to a snapshot.
 const maxGap = time.Second
 

@@ -2,6 +2,10 @@
 
 package marks
 
+import "os"
+
+const syncData = os.O_SYNC
+
 // Open returns a private table, for want of memory that is known to go at a reboot.
 func Open(_, _ string, shards int) (*Table, error) { return Private(shards), nil }
 

@@ -36,18 +36,30 @@ type Watermarks interface {
 	// Imprint says which folder the node serves from, and where. Locate compares it with one that a folder has noted.
 	Imprint() Imprint
 	Locate(noted Imprint) Origin
-	// NoteShift takes one that a folder has synced, and the term that its replica was in. Both outlast a reboot.
-	NoteShift(shard topology.Shard, shift StartNumber, term logpos.Term)
-	// Supersedes reports whether the replica may have had a later shift here than a folder's own. LastTerm is the highest that was noted.
-	Supersedes(shard topology.Shard, own StartNumber) bool
+	// NoteProgress takes what the folder will have made with its log's next sync, and a term that the replica has
+	// served in. Both outlast a reboot, by the time that sync counts as done.
+	NoteProgress(shard topology.Shard, progress Progress, term logpos.Term)
+	// Supersedes reports whether the replica may have got further here than some folder has. LastTerm is the highest that was noted.
+	Supersedes(shard topology.Shard, own Progress) bool
 	LastTerm(shard topology.Shard) logpos.Term
 	// NextShift is above the last and the folder's own, or zero if the machine notes none.
 	NextShift(shard topology.Shard, own StartNumber) StartNumber
 }
 
-// A StartNumber numbers a shift, which is a few seconds of a replica's service. A folder with a lower one than its machine's is not the last that
-// the replica served from, however alike the two are: it may be a stand-in, a snapshot, a copy that was put aside, or the original of one.
+// A StartNumber numbers a shift, which is a stretch of a replica's service in which its folder only gains entries.
 type StartNumber int64
+
+// Progress is how far a folder has got. One that is behind its machine's note is not the last that the replica served
+// from, however alike the two are: it may be a stand-in, a snapshot, a copy that was put aside, or the original of one.
+type Progress struct {
+	Shift StartNumber
+	Last  logpos.Point
+}
+
+// Before reports whether p is the less.
+func (p Progress) Before(q Progress) bool {
+	return p.Shift < q.Shift || p.Shift == q.Shift && p.Last.Before(q.Last)
+}
 
 // An Imprint says where a replica served. A folder counts only there: anywhere else it may be a
 // copy or a clone that is out of date, and no note on that machine could show it.

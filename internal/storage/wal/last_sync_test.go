@@ -6,8 +6,6 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/homestead-db/homestead/internal/lab/knownbug"
 )
 
 // spoilLastSync cuts the power after a sync of some records, and changes the blocks that it wrote.
@@ -64,13 +62,4 @@ func TestATornWriteIsNoDamage(t *testing.T) {
 			}
 		}
 	}
-}
-
-func TestASectorThatTheLastSyncHasLostIsNoTornWrite(t *testing.T) {
-	kept, reported := spoilLastSync([][]byte{[]byte("confirmed")}, func(b []byte) { clear(b[:sectorBytes]) })
-	knownbug.Expect(t, "fine-print", func(t testing.TB) {
-		if kept == 0 && !reported {
-			t.Error("the log lacks a synced record, and reports no damage")
-		}
-	})
 }

@@ -1,0 +1,163 @@
+package marks
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+)
+
+// A roster's file is text, in records of one length: first its id, and then each entry. Records keep their places and
+// cross no sector, so a torn write mixes only old ones and new. v0.7.0 has just the id and each entry's first line.
+const (
+	idLayout    = "roster %x\n"
+	shiftLayout = "founding %x, shard %d, shift %d\n"
+	termLayout  = "term %x, last %x %x\n"
+	recordBytes = 128
+	// mendInterval is how often the file is tried, even on an idle node.
+	mendInterval = time.Second
+)
+
+// A rosterFile is overwritten in place, which costs one sync, and on most file systems no room. It may be nil.
+type rosterFile struct {
+	folder, path string
+	// failed is told the first of a series of failures, and failing is about the last attempt.
+	failed  func(error)
+	failing atomic.Bool
+	stop    context.CancelFunc
+	mender  sync.WaitGroup
+
+	mu       sync.Mutex
+	content  []byte
+	from, to int // what is unsaved of it
+}
+
+// OpenRoster returns that of the node with some identity, for whatever is mounted as some folder. It is in the user's
+// cache. If there is none yet, it gets the given id.
+//
+// With an error it returns one that is not saved until it can be. Folders must still take shifts, or an earlier roster would count against them.
+func OpenRoster(folder, identity string, id uint64, failed func(error)) (*Roster, error) {
+	r := NewRoster(time.Now)
+	r.ID = id
+	path, err := notePath("rosters", folder, identity)
+	if err != nil {
+		return r, err
+	}
+	saved, _ := os.ReadFile(path)
+	r.parse(string(saved))
+	f := &rosterFile{folder: folder, path: path, failed: failed, content: blankRecord()}
+	copy(f.content, fmt.Sprintf(idLayout, r.ID))
+	for place, e := range r.entries {
+		f.put(e, place)
+	}
+	err = f.rewrite() // before any folder notes the id, and as nothing else shows that it can be saved
+	r.file, r.stuck = f, err != nil
+	f.failing.Store(r.stuck)
+	var running context.Context
+	running, f.stop = context.WithCancel(context.Background())
+	f.mender.Go(func() { f.keepMending(running) })
+	return r, err
+}
+
+func (r *Roster) parse(saved string) {
+	_, _ = fmt.Sscanf(saved, idLayout, &r.ID) // or else it keeps the given one
+	previous := ""
+	for line := range strings.Lines(saved + "\n") {
+		var e entry
+		if _, err := fmt.Sscanf(previous, shiftLayout, &e.founding, &e.shard, &e.progress.Shift); err == nil {
+			_, _ = fmt.Sscanf(line, termLayout, &e.term, &e.progress.Last.Term, &e.progress.Last.Index) // or else it is v0.7.0's
+			r.raise(e)
+		}
+		previous = line
+	}
+}
+
+func blankRecord() []byte { return fmt.Appendf(nil, "%*s", recordBytes, "\n") }
+
+// put changes an entry's record, which may be the one after the last.
+func (f *rosterFile) put(e entry, place int) {
+	if f == nil {
+		return
+	}
+	record := blankRecord()
+	_ = fmt.Appendf(record[:0], shiftLayout+termLayout,
+		e.founding, e.shard, e.progress.Shift, uint64(e.term), uint64(e.progress.Last.Term), e.progress.Last.Index)
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	at := (place + 1) * recordBytes
+	f.content = append(f.content, record[copy(f.content[at:], record):]...)
+	f.from, f.to = min(f.from, at), max(f.to, at+recordBytes)
+}
+
+// save makes all records durable, unless the file is failing.
+func (f *rosterFile) save() {
+	if f == nil {
+		return
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if !f.failing.Load() && f.from < f.to && f.overwrite(f.content[f.from:f.to], f.from) != nil {
+		f.mend()
+	}
+	f.from, f.to = len(f.content), 0
+}
+
+func (f *rosterFile) overwrite(records []byte, at int) error {
+	file, err := os.OpenFile(f.path, os.O_WRONLY|syncData, 0) // each time, as the cache may have been cleared
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteAt(records, int64(at))
+	return errors.Join(err, file.Close())
+}
+
+func (f *rosterFile) rewrite() error {
+	err := CheckNotes(f.folder)
+	if err == nil {
+		err = writeNote(f.path, f.content)
+	}
+	if errors.Is(err, syscall.ENOSPC) && f.overwrite(f.content, 0) == nil {
+		return nil
+	}
+	return err
+}
+
+func (f *rosterFile) mend() {
+	err := f.rewrite()
+	if failing := f.failing.Swap(err != nil); err != nil && !failing {
+		f.failed(err)
+	}
+}
+
+// keepMending tries once more as it ends.
+func (f *rosterFile) keepMending(ctx context.Context) {
+	for last := false; !last; {
+		select {
+		case <-ctx.Done():
+			last = true
+		case <-time.After(mendInterval):
+		}
+		if f.failing.Load() || f.overwrite(nil, 0) != nil {
+			f.mu.Lock()
+			f.mend()
+			f.mu.Unlock()
+		}
+	}
+}
+
+// Unnoted reports that the roster cannot be saved just now. Any goroutine may call it.
+func (t *Table) Unnoted() bool {
+	return t.roster != nil && t.roster.file != nil && t.roster.file.failing.Load()
+}
+
+func (r *Roster) close() {
+	if r != nil && r.file != nil {
+		r.file.stop()
+		r.file.mender.Wait()
+	}
+}
