@@ -32,7 +32,7 @@ Status first said to delete them, as it does of data that was set aside. A model
 
 ## What is left
 
-- Clones of whole machines, with their notes, serve without an order. They are the same as their originals in every bit, and delete their objects.
+- Clones of whole machines serve without an order, so they needed [a fix of their own](bug-cloned-machines-deleted-the-real-history.md).
 - An order about a single region dates nothing, as the others are taken to have its data. Its nodes' old objects go.
 
 ## Tests

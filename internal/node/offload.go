@@ -33,7 +33,7 @@ func (n *node) openBucket() {
 	n.store.Offload(store.Offloading{
 		Config: offload.Config{
 			Bucket: n.config.HistoryBucket, Folder: n.historyFolder, Node: n.self.Name,
-			Owner: sync.OnceValue(n.bucketOwner), BranchAt: n.branchAt, Serves: n.servesBranch,
+			Owner: sync.OnceValue(n.bucketOwner), BranchAt: n.branchAt, Serves: n.servesBranch, Claim: n.bucketClaim(),
 		},
 		AtHome: func(tx *store.Tx, slot topology.Slot, key []byte) bool {
 			name, _ := command.Owner(slot, store.History, key)
@@ -62,6 +62,7 @@ func (n *node) tendBucket(ctx context.Context, running *sync.WaitGroup) {
 	for range fileMovers {
 		running.Go(func() { every(ctx, tendInterval, func() { n.moveFiles(ctx, tier) }) })
 	}
+	running.Go(func() { every(ctx, offload.ClaimInterval, func() { n.renewClaim(ctx, tier) }) })
 	var sweptAt time.Time
 	running.Go(func() {
 		every(ctx, dueSweepInterval, func() {

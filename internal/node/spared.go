@@ -2,6 +2,7 @@ package node
 
 import (
 	"bytes"
+	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -18,14 +19,17 @@ import (
 	"github.com/homestead-db/homestead/internal/core/cell"
 	"github.com/homestead-db/homestead/internal/core/lane"
 	"github.com/homestead-db/homestead/internal/redis/command"
+	"github.com/homestead-db/homestead/internal/storage/history"
 	"github.com/homestead-db/homestead/internal/storage/offload"
+	"github.com/homestead-db/homestead/internal/sys/atomicfile"
 )
 
-// This file tells the bucket's sweep which objects other folders may need: see offload.Origin.
+// This file tells the bucket's sweep which objects other folders may need: see offload.Origin and offload.Claim.
 
 // Files in the node's folder.
 const (
 	ownerFile = "bucket-owner"
+	claimFile = "bucket-claim"
 	// sparedFile lists the objects that only an operator deletes.
 	sparedFile = "given-up-objects"
 )
@@ -33,15 +37,40 @@ const (
 // bucketOwner returns the folder's. It draws a new one if the node has started on what may be a copy.
 func (n *node) bucketOwner() (owner offload.Owner) {
 	saved, save := n.keptFile(ownerFile)
-	copied := true
-	n.onHost(func() {
-		copied = slices.ContainsFunc(n.host.Cells(), func(c *cell.Cell) bool { return c.Group().MayBeCopy() })
-	})
-	if copy(owner[:], saved); copied {
+	if copy(owner[:], saved); n.mayBeCopy() {
 		_, _ = rand.Read(owner[:]) // never fails
 		save(owner[:])
 	}
 	return owner
+}
+
+// mayBeCopy reports whether the node has started on a folder with data that was not known to be the latest.
+func (n *node) mayBeCopy() bool {
+	copied := true
+	n.onHost(func() {
+		copied = slices.ContainsFunc(n.host.Cells(), func(c *cell.Cell) bool { return c.Group().MayBeCopy() })
+	})
+	return copied
+}
+
+func (n *node) bucketClaim() *offload.Claim {
+	saved, _ := n.keptFile(claimFile)
+	return &offload.Claim{Boot: n.marks.Instance, Saved: saved, Save: func(stamps []byte) error {
+		n.anchor.Check()
+		return atomicfile.WriteDurably(filepath.Join(n.config.Dir, claimFile), stamps, 0o600)
+	}}
+}
+
+func (n *node) renewClaim(ctx context.Context, tier *offload.Tier) {
+	if !n.opening.done.Load() || n.founding.Load() == 0 {
+		return
+	}
+	// A node that is stopping answers neither question.
+	if ready, latest := n.nodesOnceReady() != nil, !n.mayBeCopy(); ctx.Err() == nil {
+		if err := tier.Renew(latest, ready); err != nil && !errors.Is(err, history.ErrUnavailable) { // of which the tier warns
+			n.logger.Warn("cannot save the node's claim on the bucket for history", "error", err)
+		}
+	}
 }
 
 // branchAt returns the one that the node's replica of a slot is on.

@@ -36,6 +36,7 @@ func (g *Group) saveMemory() {
 	if g.noteMemory(); g.shift.term != 0 {
 		g.beginShift()
 	}
+	g.hadForgotten = g.hadForgotten || g.log.memory.Forgot
 	g.memoriesUnsaved++
 	g.env.AfterSync(func() { g.memoriesUnsaved-- })
 }

@@ -78,6 +78,7 @@ func (t *Tier) Pin(bank Bank, wanted []history.Extent, roomBytes func() int64) (
 
 func (t *Tier) upload(bank Bank, f *history.File, role Role) (err error) {
 	about := footer{Object: newObjectID(Origin{t.Owner(), t.BranchAt(bank.FirstSlot())}), FileBytes: f.Bytes, Salt: f.Salt, Role: role}
+	t.claimUpload()
 	t.use(about.Object, 1)
 	defer t.use(about.Object, -1)
 	// The stub's making verifies the file, and so what was uploaded. It comes second, as it would be in vain while the bucket is down.

@@ -35,6 +35,8 @@ type Config struct {
 	Owner    func() Owner
 	BranchAt func(topology.Slot) Branch
 	Serves   func(Branch) (bool, error)
+	// Claim is nil if no copy of the node could reach the bucket.
+	Claim *Claim
 }
 
 // A Tier is one store's use of a bucket. Any goroutine may use it.
@@ -57,8 +59,8 @@ type Tier struct {
 	// Sweeps have got as far as swept, in the purges that there have been. A start counts as one.
 	purges, swept uint64
 	sweepDue      bool
-	spared        []string             // by the last whole sweep
-	strangers     map[string]time.Time // the sweep's own: since when each folder has had no node
+	spared        []string            // by the last whole sweep
+	strangers     map[string]stranger // the sweep's own
 }
 
 // New does no I/O.

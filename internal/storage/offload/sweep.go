@@ -39,20 +39,21 @@ func (t *Tier) SweepDue() bool {
 }
 
 // Sweep compares the node's folder in the bucket with its disk. An object that is missing is damage to its bank, and
-// one that nothing names is deleted, unless another folder may need it: see Origin. One goroutine calls it.
+// one that nothing names is deleted, unless another folder may need it: see Origin and Claim. One goroutine calls it.
 //
 // Nodes are all those of the region, or nil unless this one is ready. Until then it may be running without
 // its volume, and so leaves alone the objects that it knows nothing of.
 func (t *Tier) Sweep(banks []Bank, nodes []string) error {
 	t.mu.Lock()
+	rivals, claimed := t.Claim.rivals()
 	purges := t.purges
-	t.sweepDue = false
+	t.sweepDue = !claimed
 	t.mu.Unlock()
 	listed, err := t.audit(banks)
-	if err != nil {
+	if err != nil || !claimed {
 		return err
 	}
-	s := &sweep{Tier: t, served: map[Branch]bool{}}
+	s := &sweep{Tier: t, served: map[Branch]bool{}, left: slices.Clone(rivals)}
 	if err := s.deleteUnnamed(listed, nodes != nil); err != nil || nodes == nil {
 		return err
 	}
@@ -87,6 +88,17 @@ type sweep struct {
 	left   []string
 }
 
+// discard deletes objects that this node has no use for, unless a copy of it may have.
+func (s *sweep) discard(folder string, names []string) error {
+	if rivals, claimed := s.Claim.rivals(); claimed && len(rivals) == 0 {
+		return s.deleteAll(folder, names)
+	}
+	for _, name := range names {
+		s.left = append(s.left, folder+name)
+	}
+	return nil
+}
+
 // deleteStrays takes objects of other folders. It deletes those whose data the cluster has gone on with.
 func (s *sweep) deleteStrays(folder string, names []string) error {
 	var doomed []string
@@ -103,7 +115,7 @@ func (s *sweep) deleteStrays(folder string, names []string) error {
 			s.left = append(s.left, folder+name)
 		}
 	}
-	return cmp.Or(s.deleteAll(folder, doomed), unjudged)
+	return cmp.Or(s.discard(folder, doomed), unjudged)
 }
 
 func (t *Tier) list(folder string) (listed []bucket.Object, _ error) {
@@ -160,7 +172,7 @@ func (s *sweep) deleteUnnamed(listed []bucket.Object, ready bool) error {
 		return nil
 	} else if err := s.eachStub(s.dir, func(id objectID) { delete(own, id.String()); delete(strays, id.String()) }); err != nil {
 		return err
-	} else if err := s.deleteAll(s.ownFolder(), slices.Sorted(maps.Keys(own))); err != nil {
+	} else if err := s.discard(s.ownFolder(), slices.Sorted(maps.Keys(own))); err != nil {
 		return err
 	}
 	return s.deleteStrays(s.ownFolder(), slices.Sorted(maps.Keys(strays)))
@@ -221,27 +233,48 @@ func (t *Tier) lingering(banks []Bank) bool {
 	return len(used) > 0 || t.sweepDue
 }
 
+// A stranger is a node that has something in the bucket, and is not among the region's.
+type stranger struct {
+	claims []string
+	// contents are those of its claims. They change if the node belongs to a cluster that this one was copied from.
+	contents string
+	since    time.Time
+}
+
 // deleteStrangers empties the folders of nodes that have been removed.
 func (s *sweep) deleteStrangers(nodes []string) error {
-	folders, err := s.list(s.Folder())
+	listed, err := s.list(s.Folder())
+	found, now := map[string]stranger{}, s.now()
+	for _, o := range listed {
+		node, isClaim := claimant(o.Name)
+		folder, isFolder := strings.CutSuffix(o.Name, "/")
+		if isFolder {
+			node = folder
+		}
+		if err != nil || !isFolder && !isClaim || node == s.Node || slices.Contains(nodes, node) {
+			continue
+		}
+		its := found[node]
+		if isClaim {
+			var content string
+			content, err = s.readClaim(o.Name)
+			its.claims, its.contents = append(its.claims, o.Name), its.contents+content
+		}
+		found[node] = its
+	}
 	if err != nil {
 		return err
 	}
-	last, now := s.strangers, s.now()
-	s.strangers = map[string]time.Time{}
-	for _, folder := range folders {
-		node, isFolder := strings.CutSuffix(folder.Name, "/")
-		if !isFolder || node == s.Node || slices.Contains(nodes, node) {
-			continue
+	for node, its := range found {
+		its.since = now
+		if last, known := s.strangers[node]; known && last.contents == its.contents {
+			its.since = last.since
 		}
-		since, known := last[node]
-		if !known {
-			since = now
-		}
-		if s.strangers[node] = since; now.Sub(since) >= strangerTime {
-			err = errors.Join(err, s.empty(s.Folder()+folder.Name))
+		if found[node] = its; now.Sub(its.since) >= strangerTime {
+			err = errors.Join(err, s.empty(s.Folder()+node+"/"), s.discard(s.Folder(), its.claims))
 		}
 	}
+	s.strangers = found
 	return err
 }
 
