@@ -2,6 +2,7 @@ package clock
 
 import (
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -42,6 +43,7 @@ func (m *machine) pass(d time.Duration) {
 // consult is ask for a neighbour, beside a jury that is too vague to overrule anything.
 func (m *machine) consult(node topology.NodeID, skew, out, back time.Duration) {
 	const ages = 1e6 * time.Hour
+	m.jury.vaguest = math.MaxInt64
 	for far := range topology.NodeID(2) {
 		m.jury.hear(juror{witness{100 + far, estimate{m.date - ages, m.date + ages, m.Now()}}, 1})
 	}

@@ -3,6 +3,7 @@ package clock
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
 )
@@ -13,13 +14,16 @@ const (
 	// quorum clocks, in two regions or more, must bear a date out. No write is confirmed with fewer
 	// than two nodes in each of two regions, so one wrong clock holds nothing up.
 	quorum = 3
+	// maxVagueness is the widest that an estimate may be, and bear a date out. Half a minute of silence makes one wider.
+	maxVagueness = 2 * maxSpread
 )
 
 // A jury checks the date of the nearest clocks, which may well be wrong together, as they
 // share a time service. It is a coarse check, as most of its clocks are far away.
 type jury struct {
-	home   topology.Region
-	jurors []juror // the narrowest first
+	home    topology.Region
+	vaguest time.Duration // see maxVagueness
+	jurors  []juror       // the narrowest first
 }
 
 type juror struct {
@@ -46,14 +50,14 @@ func (e estimate) near(other estimate) bool {
 	return e.overlaps(estimate{least: other.least - maxSpread, most: other.most + maxSpread})
 }
 
-// firstAbroad returns the index of the narrowest juror of another region, or -1.
-func (j *jury) firstAbroad() int {
-	return slices.IndexFunc(j.jurors, func(o juror) bool { return o.region != j.home })
+// firstAbroad returns the index of the narrowest juror of another region, or -1 if none can bear anything out by now.
+func (j *jury) firstAbroad(now time.Duration) int {
+	return slices.IndexFunc(j.jurors, func(o juror) bool { return o.region != j.home && o.asOf(now).spread() <= j.vaguest })
 }
 
 // support counts the clocks that bear an estimate out, if they make a quorum.
 func (j *jury) support(e, own estimate) (clocks int) {
-	abroad := j.firstAbroad()
+	abroad := j.firstAbroad(own.at)
 	if abroad < 0 || e.spread() > maxSpread {
 		return 0
 	}
@@ -62,7 +66,7 @@ func (j *jury) support(e, own estimate) (clocks int) {
 		clocks, regions = 1, regions.With(j.home)
 	}
 	// A clock that has long been silent would bear anything out.
-	vaguest := j.jurors[abroad].asOf(own.at).spread() + maxSpread
+	vaguest := min(j.vaguest, j.jurors[abroad].asOf(own.at).spread()+maxSpread)
 	for _, o := range j.jurors {
 		if said := o.asOf(own.at); said.spread() <= vaguest && said.near(e) {
 			clocks, regions = clocks+1, regions.With(o.region)

@@ -36,3 +36,29 @@ func TestClocksThatAreWrongTogetherAreOutvoted(t *testing.T) {
 		}
 	}
 }
+
+// Clocks abroad grow vague as they stay silent, until they would bear anything out.
+func TestALongCutLetsNoWrongNeighboursPrevail(t *testing.T) {
+	const skew = 6 * time.Second
+	m := newMachine()
+	for far := range topology.NodeID(3) {
+		m.ask(10+far, 1, 0, 30*ms, 30*ms)
+	}
+	for cut := range 400 {
+		m.pass(time.Second)
+		m.ask(1, 0, skew, ms, ms)
+		m.ask(2, 0, skew, ms, ms)
+		if earliest, _, known := m.bounds(); known && earliest > 0 {
+			t.Fatalf("after %d s, the date is %v ahead", cut, earliest)
+		}
+	}
+	if trouble := m.Status().Trouble(); trouble != "" {
+		t.Errorf("status blames the clock for a cut: %s", trouble)
+	}
+	for far := range topology.NodeID(3) {
+		m.ask(10+far, 1, 0, 30*ms, 30*ms)
+	}
+	if earliest, latest, known := m.bounds(); !known || earliest > 0 || latest < 0 {
+		t.Errorf("after the cut, the date is from %v to %v off, and known: %v", earliest, latest, known)
+	}
+}
