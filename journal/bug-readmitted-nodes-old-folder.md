@@ -27,7 +27,7 @@ A learner takes an epoch above all that its cell has seen. For that, members kee
 
 ## Cost
 
-A move waits while a voter that stays is down. It goes on once that one is back, drained or counted as lost.
+A move waits while a voter that stays is down. It goes on once that one is back, [drained or counted as lost](bug-move-waited-for-a-dead-member.md).
 
 ## Tests
 

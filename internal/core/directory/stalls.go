@@ -57,6 +57,29 @@ func (r *Record) withdraw(shard topology.Shard, node topology.NodeID) {
 	}
 }
 
+// Silent says that a member which was to stay does not answer its cell's leader, as when its disk hangs. It may be repeated at every tick.
+func (d *Directory) Silent(shard topology.Shard, member topology.NodeID) {
+	if n := d.local().node(member); len(d.amendments) == 0 && n != nil && !n.Active && d.local().Cells[shard].keeps(member) {
+		d.Amend(func(r *Record) error {
+			r.Cells[shard].letGoFirst(member)
+			return nil
+		}, d.complain)
+	}
+}
+
+// keeps reports whether the cell is replacing another member than this one.
+func (p *Placement) keeps(member topology.NodeID) bool {
+	return p.Moving() && p.Settled.Has(member) && slices.Contains(p.Wanted, member)
+}
+
+// letGoFirst has a move replace another member than it was to. No move ends until
+// all who stay have recorded it, and no other begins until then.
+func (p *Placement) letGoFirst(member topology.NodeID) {
+	if p.keeps(member) {
+		p.replace(member, firstOutside(p.Settled.Voters, p.Wanted))
+	}
+}
+
 func (p *Placement) replace(from, to topology.NodeID) {
 	p.Wanted = slices.Clone(p.Wanted)
 	p.Wanted[slices.Index(p.Wanted, from)] = to

@@ -48,8 +48,14 @@ func (r *Record) stepToward(goal [][]topology.NodeID, seen conditions) (moving b
 		}
 	}
 	for shard := range r.Cells {
-		// A cell without a quorum cannot move, and must not hold up those that can.
-		if p := &r.Cells[shard]; p.Moving() && !p.stuck(down) && !down(p.newcomer()) {
+		p := &r.Cells[shard]
+		for _, id := range p.Settled.Voters {
+			if down(id) && !p.stuck(down) && (seen.lost[id] || !slices.Contains(goal[shard], id)) {
+				p.letGoFirst(id)
+			}
+		}
+		// A cell without a quorum, or without a member that stays, cannot move. It must not hold up those that can.
+		if p.Moving() && !p.stuck(down) && !slices.ContainsFunc(p.Wanted, down) {
 			count(shard, p.newcomer(), seen.now-seen.beganAt[shard])
 		}
 	}

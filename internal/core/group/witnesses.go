@@ -37,6 +37,19 @@ func (g *Group) mayPromote() bool {
 	})
 }
 
+// SilentWitness returns a voter that is to stay through a change of members, and has long given its leader no answer, or zero.
+func (g *Group) SilentWitness() topology.NodeID {
+	if g.members.Steady() || g.env.Now() >= g.LeaseEnd() {
+		return 0
+	}
+	for _, id := range g.wanted() {
+		if p := g.leader.peer(id); p != nil && g.members.votes(id) && g.env.Now()-p.silentSince > learnerPatience {
+			return id
+		}
+	}
+	return 0
+}
+
 // noteWitness takes a member's answer to its leader.
 func (g *Group) noteWitness(from topology.NodeID, m *RejoinResponse) {
 	if p := g.leader.peer(from); p != nil && !m.Saving {

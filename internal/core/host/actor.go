@@ -76,6 +76,7 @@ type report struct {
 	members             group.Members
 	membership          membership.Membership
 	learnerStalled      bool
+	silentWitness       topology.NodeID
 	upgraded            bool // its replica has noted its place, if it had to
 }
 
@@ -124,7 +125,7 @@ func (a *actor) run(turnEnd time.Duration) {
 		r.behind, r.urgency, r.hedgeAt, r.commitTime = g.Behind(), c.Urgency(), g.HedgeAt(), g.CommitTime()
 		r.leaseEnd, r.members, r.upgraded = g.LeaseEnd(), g.Members(), !g.Unplaced()
 		r.leads, r.membership = g.Leader() == a.host.cfg.Self.ID, c.Lanes().Membership
-		r.learnerStalled = r.members.Learner != 0 && c.LearnerStalled()
+		r.learnerStalled, r.silentWitness = r.members.Learner != 0 && c.LearnerStalled(), g.SilentWitness()
 	}
 	if r.idle || o.tick {
 		r.idle = a.route.Idle() && (c == nil || c.Idle())

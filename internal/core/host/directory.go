@@ -35,6 +35,9 @@ func (h *Host) tickDirectory(now time.Duration) {
 		if r.learnerStalled {
 			h.directory.Stalled(c.Shard(), r.members.Learner)
 		}
+		if r.silentWitness != 0 {
+			h.directory.Silent(c.Shard(), r.silentWitness)
+		}
 	}
 	h.directory.Tick()
 	h.saveFormat()
