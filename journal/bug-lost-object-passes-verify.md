@@ -10,6 +10,8 @@
 
 Format 6 has no receipts. There, a newest generation that has all but its `copy`, and goes further than any other, counts as damaged. A head alone would not do, as one is stored while the copy is still being made.
 
-**The cost.** A busy shard stores two objects every two seconds, and not one. In a backup that only v0.7.0 has written, nothing names the last minute's segments, so the loss of the very last cannot be found.
+**The cost.** A busy shard stores two objects every two seconds, and not one.
+
+**What no reader can find.** In a backup that only v0.7.0 has written, nothing names the last minute's segments. Take two runs. In one, the last segment is stored and then lost. In the other, its writer is killed just before storing it, as happens whenever a cluster is lost. The bucket has the same bytes in both, and the second is sound. To refuse it would be to refuse every such backup, with no better moment to offer. The restore is exact for the earlier moment, which it prints. If the cluster still runs, the next backup stores those writes again, or takes a new copy.
 
 **Tests.** `TestEveryListedMomentIsExactOrTheDamageIsNamed` and `TestAReceiptOutlastsASlowWriterAndTheWholeGeneration`.

@@ -12,6 +12,6 @@ A step of 20 ms in a leader's clock was enough to open such a gap (`clock_step_b
 
 The first fix took a segment's own date for the later bound. The script then failed in one run of two, as a follower's date can stand still through the doubt. Such a segment now waits for the next known date, or if it is full takes that of a later one.
 
-**The cost.** In an idle lane that is backed up by command, the gap can reach from one run to the next. A segment that v0.7.0 stored amid the doubt has no later bound until another follows it.
+**The cost.** In an idle lane that is backed up by command, the gap can reach from one run to the next. If no segment follows one that v0.7.0 stored amid the doubt, the head's date is its bound, so the gap reaches to the generation's last second. If the latest moment of all shards falls in a gap, the default is refused, and `--at end` has those writes.
 
-**Tests.** `TestAWriteWithoutADateIsInNoEarlierMoment`, `TestADateThatStoodStillIsNoBoundOnAWrite`, `TestWritesWithoutADateAreStoredWithTheNextThatIsKnown` and `TestAWriteIsDatedThroughASmallStepOnly`.
+**Tests.** `TestAWriteWithoutADateIsInNoEarlierMoment`, `TestADateThatStoodStillIsNoBoundOnAWrite`, `TestAnEarlierReleasesLastUndatedWriteIsInNoEarlierMoment`, `TestWritesWithoutADateAreStoredWithTheNextThatIsKnown` and `TestAWriteIsDatedThroughASmallStepOnly`.

@@ -333,6 +333,12 @@ before that. So a machine's wrong clock deletes nothing.`,
 			return errors.Join(catalog.Damage(), errors.New("the backup is unfinished, so nothing was deleted"))
 		}
 		cutoff, count, verb := max(min(stream.DateOf(time.Now()), latest)-stream.Date(age), 0), 0, "Deleted"
+		if spared, err := a.Spare(cmd.Context(), cutoff, dry); err != nil {
+			return err
+		} else if spared < cutoff {
+			cmd.PrintErrf("A restore or an export of %s has not ended, so that moment stays for up to a day.\n", archive.FormatDate(spared))
+			cutoff = spared
+		}
 		for _, shard := range a.AllShards() {
 			pruned, err := a.Prune(cmd.Context(), shard, cutoff, dry)
 			if count += len(pruned); err != nil {

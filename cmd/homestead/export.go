@@ -84,6 +84,8 @@ func (f *exportFlags) run(cmd *cobra.Command) (err error) {
 	}
 	if err != nil {
 		return err
+	} else if f.place.url != "" {
+		defer o.Moment.Hold(cmd.Context(), o.Log)()
 	}
 	if o.Moment.Scratch = scratch; len(f.partitions) > 0 {
 		o.Expected = f.names()

@@ -48,7 +48,9 @@ func (p *pruner) prune(ctx context.Context, a *archive.Archive, shard topology.S
 	} else if latest > 0 {
 		cutoff = min(cutoff, latest)
 	}
-	_, err = a.Prune(ctx, shard, cutoff, false)
+	if cutoff, err = a.Spare(ctx, cutoff, false); err == nil {
+		_, err = a.Prune(ctx, shard, cutoff, false)
+	}
 	return err
 }
 

@@ -11,6 +11,7 @@
 //	shards/N/DATE-ID/head          the end of the log, as its last writer knew it
 //	shards/N/DATE-ID/erased/NAME   the tombstones of erased users in the copy, or in a segment
 //	receipts/N/DATE-ID/END         an end that a writer has reported; the generation must reach it
+//	hold-MOMENT-DATE               empty; a restore or an export is reading that moment
 //
 // Two writers of one generation do no harm. Every replica has the same entries, so their segments
 // only overlap. Hence an archive needs no lock, and nothing of a bucket but whole objects.

@@ -148,6 +148,11 @@ func (g *Generation) traceLog(ctx context.Context) error {
 	dates := map[lane.Vector]stream.Date{} // of segments' ends
 	var unbounded []string                 // those with undated writes, whose own dates stood still
 	g.undated = map[string]Span{}
+	bound := func(later stream.Date) {
+		for ; len(unbounded) > 0 && g.undated[unbounded[0]].From < later; unbounded = unbounded[1:] {
+			g.undated[unbounded[0]] = Span{g.undated[unbounded[0]].From, later}
+		}
+	}
 	var bestName, afterHole string
 	seen, named := g.Copy.Cursor.Positions(), g.claimed.Cursor.Positions()
 	for _, name := range names {
@@ -166,16 +171,14 @@ func (g *Generation) traceLog(ctx context.Context) error {
 				unbounded = append(unbounded, name.name)
 			}
 		}
-		for ; len(unbounded) > 0 && g.undated[unbounded[0]].From < e.date; unbounded = unbounded[1:] {
-			g.undated[unbounded[0]] = Span{g.undated[unbounded[0]].From, e.date}
-		}
+		bound(e.date)
 		if named.Merge(&e.to); !seen.Covers(&e.from) {
 			afterHole = cmp.Or(afterHole, name.name)
 		} else if seen.Merge(&e.to); cmp.Or(cmp.Compare(best.date, e.date), cmp.Compare(count(best.to), count(e.to))) < 0 {
 			best, bestName = e, name.name
 		}
 	}
-	if !seen.Covers(&named) {
+	if bound(g.claimed.Date); !seen.Covers(&named) {
 		_ = g.note(g.lacksSegment(afterHole))
 	}
 	if !seen.Covers(new(g.End.Cursor.Positions())) {

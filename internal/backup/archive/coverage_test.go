@@ -126,3 +126,23 @@ func TestAnErasureInAnOlderGenerationCounts(t *testing.T) {
 	}
 	s.expect(Latest, s.content())
 }
+
+// v0.7.0 stored a segment amid the doubt, and then only moved the head.
+func TestAnEarlierReleasesLastUndatedWriteIsInNoEarlierMoment(t *testing.T) {
+	s, origin := newShard(t, nil), originIn(firstFormat)
+	origin.Shards = 2
+	s.archive = must(Create(t.Context(), bucket.Folder(t.TempDir()), nil, origin))
+	g := s.copy()
+	other := s.archive.NewGeneration(1, g.From, stream.Cursor{})
+	must(s.archive.save(t.Context(), other.folder+copyName, &other.Copy))
+	must(other.Append(t.Context(), nil, End{Date: other.From + 5*clockAllowance}))
+	s.write(0, "", "SET", "b", "mistake").Date = 0
+	must(g.Append(t.Context(), s.entries, End{Date: g.From, Cursor: s.cursor}))
+	must(g.Append(t.Context(), nil, End{Date: g.From + 20*clockAllowance, Cursor: s.cursor}))
+	for _, date := range []stream.Date{g.From + 2*clockAllowance, Latest} {
+		if m, err := s.archive.At(t.Context(), date, nil); err == nil {
+			t.Errorf("the moment %d, amid the doubt, is read as of %d", date, m.Date)
+		}
+	}
+	must(s.archive.At(t.Context(), Ends, nil))
+}

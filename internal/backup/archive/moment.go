@@ -85,9 +85,10 @@ func (a *Archive) At(ctx context.Context, date stream.Date, names [][]byte) (*Mo
 		return m, err
 	}
 	catalog, err := a.Catalog(ctx) // some shards have newer copies, which the others have yet to reach
+	undated := slices.ContainsFunc(found, func(g *Generation) bool { return g.From <= m.Date && !g.Covers(m.Date) })
 	if err != nil {
 		return nil, err
-	} else if latest := catalog.Latest(); latest >= m.Date || latest > 0 && catalog.Damage() == nil {
+	} else if latest := catalog.Latest(); latest >= m.Date || latest > 0 && catalog.Damage() == nil && !undated {
 		return a.At(ctx, latest, names)
 	} else if latest > 0 {
 		return nil, a.explainLack(ctx, shards[0], date)

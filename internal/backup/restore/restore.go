@@ -86,6 +86,9 @@ type job struct {
 	lease   *lease
 	near    *load.Server
 	homes   map[string]*load.Server // by region
+	// release ends the moment's hold, which is left for the next run of a restore that is resumable.
+	release   func()
+	resumable bool
 	// abandoned says that a write may still be on its way, though it has been sent again.
 	abandoned atomic.Bool
 	// nowMillis is the cluster's date as the job began.
@@ -122,6 +125,9 @@ func Run(ctx context.Context, a *archive.Archive, target redis.Options, o Option
 	default:
 		j.dialHomes(ctx, cluster, target)
 		err = j.restoreChosen(ctx, a)
+	}
+	if j.release != nil && (!j.resumable || err == nil && j.result.Unfinished == 0) {
+		j.release()
 	}
 	return j.result, err
 }
@@ -160,8 +166,14 @@ func (j *job) count(change func(*Result)) {
 }
 
 func (j *job) open(ctx context.Context, a *archive.Archive) (err error) {
+	held, release := j.result.At, j.release
 	if j.moment, err = a.At(ctx, j.At, j.Partitions); err != nil {
 		return err
+	}
+	if j.moment.Date != held {
+		if j.release = j.moment.Hold(ctx, j.Log); release != nil {
+			release()
+		}
 	}
 	if j.moment.Scratch, j.result.At = j.Scratch, j.moment.Date; j.BreakSends {
 		return nil

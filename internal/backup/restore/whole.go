@@ -151,6 +151,7 @@ func (j *job) fillAll(ctx context.Context, a *archive.Archive) error {
 		return err
 	}
 	var left int
+	j.resumable = true
 	err = j.signedIn(ctx, p, func(ctx context.Context) error {
 		if _, err := j.raiseFence(ctx, a.AllShards()); err != nil { // which no run that fails will lift from here on
 			return err

@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/xml"
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"net/url"
 	"os"
 	"slices"
@@ -53,11 +55,32 @@ func openS3(u *url.URL) (Bucket, error) {
 	default:
 		return nil, fmt.Errorf("credentials is %q, and must be env, file or role", source)
 	}
+	transport, err := minio.DefaultTransport(options.Secure)
+	if err != nil {
+		return nil, err
+	}
+	options.Transport = s3Transport{transport}
 	client, err := minio.New(endpoint.Host, options)
 	if err != nil {
 		return nil, err
 	}
 	return &s3{minio.Core{Client: client}, u.Host, strings.TrimPrefix(strings.Trim(u.Path, "/")+"/", "/")}, nil
+}
+
+// An s3Transport fails on a 404 that S3 has not given, such as a proxy's. The library would take that for a missing object.
+type s3Transport struct{ http.RoundTripper }
+
+func (t s3Transport) RoundTrip(request *http.Request) (*http.Response, error) {
+	reply, err := t.RoundTripper.RoundTrip(request)
+	if err != nil || reply.StatusCode != http.StatusNotFound {
+		return reply, err
+	}
+	body, err := io.ReadAll(io.LimitReader(reply.Body, 64<<10))
+	if _ = reply.Body.Close(); err != nil || xml.Unmarshal(body, new(minio.ErrorResponse)) != nil {
+		return nil, errors.New("the reply is a 404, but not that of an S3 server")
+	}
+	reply.Body = io.NopCloser(bytes.NewReader(body))
+	return reply, nil
 }
 
 func (s *s3) explain(name string, err error) error {

@@ -16,6 +16,7 @@ import (
 	"github.com/homestead-db/homestead/internal/base/progress"
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/redis/command"
+	"github.com/homestead-db/homestead/internal/redis/event"
 	"github.com/homestead-db/homestead/internal/redis/rdb"
 )
 
@@ -79,6 +80,7 @@ func Run(ctx context.Context, o Options, output *Output) error {
 				return o.Format(out, e, home)
 			})
 			if keys > before {
+				output.done.Filling = output.done.Filling || string(p.Name) == event.RestoreKey
 				lacking = slices.DeleteFunc(lacking, func(name []byte) bool { return bytes.Equal(name, p.Name) })
 			}
 			return err
@@ -100,6 +102,8 @@ func Run(ctx context.Context, o Options, output *Output) error {
 	_, err = fmt.Fprintf(o.Log, "Exported %s, as of %s.\n", progress.Keys(keys), m.Date.Time().UTC().Format(time.RFC3339Nano))
 	if partial := output.done.Partial; len(partial) > 0 {
 		err = errors.Join(err, fmt.Errorf("left out %d partitions, such as %.64q, as they were being restored at that moment", len(partial), partial[0]))
+	} else if output.done.Filling {
+		err = errors.Join(err, fmt.Errorf("the cluster had the key %s at that moment, so a restore had yet to fill it", event.RestoreKey))
 	} else if len(lacking) > 0 {
 		err = errors.Join(err, fmt.Errorf("there is no chosen key of partition %.64q at that moment", lacking[0]))
 	}

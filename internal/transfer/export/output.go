@@ -34,6 +34,8 @@ type state struct {
 	Erasures uint64 `json:"erasures"`
 	// Partial are the partitions that were left out, as they were being restored.
 	Partial []string `json:"partial,omitempty"`
+	// Filling says that the keys include the note of a whole restore.
+	Filling bool `json:"filling,omitempty"`
 }
 
 // ToStream returns an output that cannot resume.
