@@ -63,6 +63,7 @@ If it is interrupted, run the same command again.`,
 	flags.StringVar(&f.Homes, "homes", "", "a CSV `file` with a hash tag and its home region on each line")
 	flags.BoolVar(&f.follow, "follow", false, "copy the source's changes too, until Enter or SIGUSR1")
 	flags.BoolVar(&f.Replace, "replace", false, "overwrite keys that the cluster already has")
+	flags.BoolVar(&f.AcceptRestart, "accept-restart", false, "resume from a source that has restarted, and that you know to have kept its data")
 	flags.BoolVar(&f.Skip, "skip", false, "go on without the keys that cannot be imported")
 	flags.BoolVar(&f.CheckOnly, "check", false, "only list the keys that cannot be imported")
 	flags.StringVar(&f.State, "state", "homestead-import.state", "the `file` by which an import resumes, which it deletes once it has succeeded")

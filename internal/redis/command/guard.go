@@ -1,6 +1,9 @@
 package command
 
-import "fmt"
+import (
+	"fmt"
+	"strconv"
+)
 
 const errCondition replyError = "ERR HS.REQUIRE's condition must be EXISTS, MISSING, IS or ISNOT and a value, or one of = != < <= > >= and an integer"
 
@@ -124,4 +127,9 @@ func (r *Runner) requireInteger(s subject, comparison, number []byte) error {
 	default:
 		return aborted("%s is %d, not %s %d", s, n, comparison, bound)
 	}
+}
+
+// version is HS.VERSION. It gives what WATCH compares, so that a script can guard a key of any size.
+func version(r *Runner, args [][]byte) error {
+	return r.bulk(strconv.AppendUint(r.digits[:0], r.versionOf(args[1]), 16))
 }

@@ -58,6 +58,7 @@ var table = []struct {
 		{"hs.move", -3, Connection | Write, oneKey, nil, "key region [PIN|KEEPPIN]", "Moves the partition's home. PIN stops automatic moves, and KEEPPIN leaves a pinned one alone."},
 		{"hs.layout", 1, Connection, noKeys, nil, "", "Tells which node of this region leads each shard."},
 		{"hs.scan", -3, ReadOnly | Format6, oneKey, scanPartition, "key " + scanSyntax + " [TYPE type]", "Walks over the keys of the key's partition."},
+		{"hs.version", 2, ReadOnly | Format7, oneKey, version, "key", "Returns a text that changes with every write of the key, for \"homestead import\"."},
 		{"hs.erase", 2, Write | Frees | Format6, oneKey, erase, "key", "Deletes the key's partition and its ONCE replies, and has their bytes purged from every disk."},
 		{"hs.load", -6, Write | Admin | Format6, oneKey, load, "key nonce erased-at step data [deadline]", "Writes a partition from a backup, for \"homestead restore\"."},
 		{"hs.fence", -1, Connection | Admin, noKeys, nil, "[ON version | OFF [version]]", "Shows or sets the fence by which \"homestead restore\" keeps clients from a cluster that it is filling."},

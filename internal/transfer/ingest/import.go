@@ -30,6 +30,8 @@ type Options struct {
 	State string
 	// Replace allows it to overwrite what others have written to the cluster.
 	Replace bool
+	// AcceptRestart says that the source, as it is at first, has all its data.
+	AcceptRestart bool
 	// Skip has it go on without the keys that it cannot take.
 	Skip bool
 	// CheckOnly has it stop once it has listed those.

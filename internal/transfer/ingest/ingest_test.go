@@ -66,7 +66,7 @@ func TestALedgerIsForOneJobAndOutlivesATornWrite(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "state")
 	first, err := openLedger(path, "job")
 	own := func(l *ledger, key string) error {
-		l.set([]byte(key), claim{7, 8})
+		l.set([]byte(key), claim{before: 7, after: 8})
 		return l.flush()
 	}
 	if err != nil || own(first, "a") != nil {
@@ -117,10 +117,10 @@ func TestALedgerDoesNotGrowWithEveryChange(t *testing.T) {
 	}
 	l.notePartition([]byte("{p}"))
 	for i := range uint64(2 * spareRecords) {
-		l.set([]byte("hot"), claim{i, 1 << 40})
+		l.set([]byte("hot"), claim{before: i, after: 1 << 40})
 	}
 	err = l.flush()
-	l.set([]byte("late"), claim{7, 7})
+	l.set([]byte("late"), claim{before: 7, after: 7})
 	if _, second := openLedger(path, "job"); err != nil || second == nil || l.flush() != nil || l.close() != nil {
 		t.Fatalf("it gets %v, and a second import at once %v", err, second)
 	}

@@ -2,10 +2,12 @@ package ingest
 
 import (
 	"bufio"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -15,16 +17,29 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/homestead-db/homestead/internal/base/partition"
+	"github.com/homestead-db/homestead/internal/redis/rdb"
 )
 
 // A claim has the marks that a key may have, if the import was the last to write it. They differ while a write is on its way.
-type claim struct{ before, after uint64 }
+type claim struct {
+	before, after uint64
+	// until is the date before which only another client can have made the key go.
+	until int64
+	// creation, unless zero, is the id of a write that may have made the key. If that has not run, until does not count.
+	creation uint64
+}
+
+// lifeOf returns the date until which an entry exists.
+func lifeOf(e *rdb.Entry) int64 {
+	if e.Type == 0 {
+		return 0
+	}
+	return cmp.Or(e.ExpiresAt, math.MaxInt64)
+}
 
 func (c claim) made() bool { return c != claim{} }
 
-func (c claim) covers(marks ...uint64) bool {
-	return c.made() && (slices.Contains(marks, c.before) || slices.Contains(marks, c.after))
-}
+func (c claim) covers(mark uint64) bool { return c.made() && (mark == c.before || mark == c.after) }
 
 // A ledger knows what the import has written, and so may replace or delete. Its file has a line that names the job,
 // and then records. A claim is in the file before its write is sent.
@@ -59,7 +74,7 @@ const ledgerPrefix = "homestead import 2 "
 // A record is one of these bytes, a hash and a claim.
 const (
 	keyRecord, noteRecord, finishRecord = 'k', 'n', 'f'
-	recordBytes                         = 1 + 3*8
+	recordBytes                         = 1 + 5*8
 )
 
 func openLedger(path, job string) (*ledger, error) {
@@ -106,7 +121,7 @@ func (l *ledger) read() error {
 			return err
 		}
 		word := func(i int) uint64 { return binary.LittleEndian.Uint64(record[1+8*i:]) }
-		l.apply(record[0], word(0), claim{word(1), word(2)})
+		l.apply(record[0], word(0), claim{word(1), word(2), int64(word(3)), word(4)})
 	}
 }
 
@@ -130,7 +145,7 @@ func (l *ledger) record(kind byte, hash uint64, c claim) {
 
 func appendRecord(b []byte, kind byte, hash uint64, c claim) []byte {
 	b = append(b, kind)
-	for _, word := range [...]uint64{hash, c.before, c.after} {
+	for _, word := range [...]uint64{hash, c.before, c.after, uint64(c.until), c.creation} {
 		b = binary.LittleEndian.AppendUint64(b, word)
 	}
 	return b

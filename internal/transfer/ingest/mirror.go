@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"context"
+	"math"
 	"slices"
 
 	"github.com/homestead-db/homestead/internal/redis/rdb"
@@ -16,6 +17,7 @@ const (
 	sameName = "the same name as another key, once tags are added"
 	taken    = "a name that the cluster already has, which --replace would overwrite"
 	altered  = "a copy that another client has since changed in the cluster, which --replace would overwrite"
+	deleted  = "a copy that another client has since deleted in the cluster, which --replace would bring back"
 	busy     = "a name that another client keeps writing to in the cluster"
 
 	cannotBeImported = "These cannot be imported:"
@@ -130,10 +132,15 @@ func (p *pass) plan(ctx context.Context, tasks []*task) (open []*task, err error
 	for i, t := range tasks {
 		names[i] = t.want.Key
 	}
+	if err := p.settleCreations(ctx, tasks); err != nil {
+		return nil, err
+	}
 	items, err := p.Cluster.Read(ctx, names)
+	soon := p.soon()
 	for i := 0; i < len(tasks) && err == nil; i++ {
 		t, got, obstacle := tasks[i], items[i], ""
-		own := !got.Exists() || got.Lacks == "" && t.claim.covers(load.Marks(&got.Entry))
+		own := !got.Exists() && (t.want.Type == 0 || t.claim.until < soon || t.claim.creation != 0) ||
+			got.Type != 0 && (t.claim.covers(got.Digest()) || t.claim.made() && t.claim.covers(load.PartialMark(&got.Entry)))
 		switch {
 		case !own && t.want.Type == 0 && p.Replace: // which allows overwriting, and not deleting
 		case got.Lacks != "":
@@ -142,12 +149,36 @@ func (p *pass) plan(ctx context.Context, tasks []*task) (open []*task, err error
 			t.change, open = load.Change{From: got, To: t.want}, append(open, t)
 		case !t.claim.made():
 			obstacle = taken
+		case !got.Exists():
+			obstacle, t.claim.until = deleted, math.MaxInt64 // even once the copy would have expired
+			p.ledger.set(t.want.Key, t.claim)
 		case p.difference(t, got) != "":
 			obstacle = altered
 		}
 		p.leftOut.set(t.key, obstacle)
 	}
 	return open, err
+}
+
+// soon returns a date by which any key that the cluster has let expire was due.
+func (j *job) soon() int64 { return j.Cluster.Clock().Latest() + 2*load.ClockSlackMillis }
+
+// settleCreations finds out which keys an interrupted run has made.
+func (p *pass) settleCreations(ctx context.Context, tasks []*task) error {
+	var changes []*load.Change
+	tasks = slices.DeleteFunc(slices.Clone(tasks), func(t *task) bool { return t.claim.creation == 0 || p.CheckOnly })
+	for _, t := range tasks {
+		changes = append(changes, &load.Change{To: t.want, ID: t.claim.creation})
+	}
+	ran, err := p.Cluster.Ran(ctx, changes)
+	for i := 0; i < len(tasks) && err == nil; i++ {
+		t := tasks[i]
+		if t.claim.creation = 0; !ran[i] {
+			t.claim.until = 0
+		}
+		p.ledger.set(t.want.Key, t.claim)
+	}
+	return err
 }
 
 // difference says how a key of the cluster is not what it should be, if it is not.
@@ -195,7 +226,7 @@ func (p *pass) mirror(ctx context.Context, readings []*reading) error {
 
 // apply makes the changes of some tasks, and returns those that met another client's.
 func (p *pass) apply(ctx context.Context, tasks []*task) (refused []*task, err error) {
-	soon := p.Cluster.Clock().Latest() + 2*load.ClockSlackMillis
+	soon := p.soon()
 	tasks = slices.DeleteFunc(tasks, func(t *task) bool {
 		got := t.change.From
 		how := p.difference(t, got)
@@ -220,7 +251,7 @@ func (p *pass) apply(ctx context.Context, tasks []*task) (refused []*task, err e
 	}
 	err = p.Cluster.Write(ctx, changes, func(changes []*load.Change) error {
 		for _, c := range changes {
-			p.ledger.set(c.To.Key, claim{c.Before, c.After})
+			p.ledger.set(c.To.Key, claimFor(c))
 		}
 		return p.ledger.flush()
 	})
@@ -233,12 +264,23 @@ func (p *pass) apply(ctx context.Context, tasks []*task) (refused []*task, err e
 			p.written.Add(1)
 			continue
 		} else if t.change.Begun {
-			t.claim = claim{t.change.Before, t.change.Before}
+			t.claim = claim{before: t.change.Before, after: t.change.Before, until: math.MaxInt64}
 		}
 		p.ledger.set(t.want.Key, t.claim)
 		refused = append(refused, t)
 	}
 	return refused, p.ledger.flush()
+}
+
+// claimFor returns the claim that holds whether or not a change's next piece is written.
+func claimFor(c *load.Change) claim {
+	intent := claim{before: c.Before, after: c.After, until: lifeOf(c.To)}
+	if !c.Begun && c.From.Type == 0 {
+		intent.creation = c.ID
+	} else if !c.Begun {
+		intent.until = min(intent.until, lifeOf(&c.From.Entry))
+	}
+	return intent
 }
 
 // settle records that the import has made a key so.
@@ -248,7 +290,7 @@ func (j *job) settle(e *rdb.Entry) {
 		return
 	}
 	digest := e.Digest()
-	if j.ledger.set(e.Key, claim{digest, digest}); j.Homes != "" {
+	if j.ledger.set(e.Key, claim{before: digest, after: digest, until: lifeOf(e)}); j.Homes != "" {
 		j.ledger.notePartition(e.Key)
 	}
 }

@@ -12,9 +12,9 @@ import (
 // A stranger is a part of the source that shares no history with any that the import has copied from.
 type stranger struct {
 	*load.Part
-	// These are of the import's keys in its slots.
-	kept atomic.Int64
-	lost set[string]
+	// These are of the import's keys in its slots. Those that differ include those that are gone.
+	all, gone atomic.Int64
+	differing set[string]
 }
 
 // vet reads the source, if it has strangers, before anything of theirs replaces a copy. If a server has come back
@@ -22,7 +22,7 @@ type stranger struct {
 func (p *pass) vet(ctx context.Context) error {
 	var strangers []*stranger
 	for _, part := range p.parts {
-		if !p.ledger.knowsServer(part.IDs) {
+		if !p.ledger.knowsServer(part.IDs) && !p.AcceptRestart {
 			strangers = append(strangers, &stranger{Part: part})
 		}
 	}
@@ -41,26 +41,30 @@ func (p *pass) vet(ctx context.Context) error {
 		}
 	}
 	for _, s := range strangers {
-		if lost := s.lost.size(); lost > s.kept.Load() || lost > 0 && s.BeganEmpty {
-			return fmt.Errorf("the source has restarted or is another server, and has lost %s that this import copied, which stay in the cluster: %s\n"+
-				"Give the source its data back, or delete %s to begin a new import, which leaves them alone", progress.Keys(lost), examples(s.lost.all()), p.State)
+		// Unless it shows that it began with most of the keys, one that differs may have been made anew.
+		if all, differing := s.all.Load(), s.differing.size(); 2*s.gone.Load() > all || differing > 0 && 2*s.Loaded <= all {
+			return fmt.Errorf("the source has restarted or is another server, and has lost or changed %s that this import copied, which stay in the cluster: %s\n"+
+				"If it has kept its data, run the command once with --accept-restart. Otherwise give it its data back, or delete %s to begin a new import, which leaves them alone",
+				progress.Keys(differing), examples(s.differing.all()), p.State)
 		}
 	}
 	for _, part := range p.parts {
 		p.ledger.noteServer(part.IDs)
 	}
-	return nil
+	if p.AcceptRestart = false; p.CheckOnly || p.ledger.empty() {
+		return nil
+	}
+	return p.ledger.flush()
 }
 
 func (s *stranger) count(t *task, j *job) {
 	untagged, hasTwin := j.Tags.undo(t.want.Key)
-	same := t.claim.covers(t.want.Digest())
-	inexact := t.want.ExpiresAt != 0 && (t.doubt != 0 || j.shift != 0) // so its digest differs in any case
-	switch gone := t.want.Type == 0; {
-	case !t.claim.made():
-	case gone && (s.Serves(t.want.Key) || hasTwin && s.Serves(untagged)), s.BeganEmpty && !same:
-		s.lost.put(string(t.want.Key), true)
-	case !gone && s.Serves(t.key) && (same || inexact): // as one that differs may have been made anew
-		s.kept.Add(1)
+	gone := t.want.Type == 0
+	if !t.claim.made() || t.claim.until < j.soon() && gone || !s.Serves(t.want.Key) && (!hasTwin || !s.Serves(untagged)) {
+		return
 	}
+	if s.all.Add(1); gone {
+		s.gone.Add(1)
+	}
+	s.differing.put(string(t.want.Key), gone || !t.claim.covers(t.want.Digest()))
 }

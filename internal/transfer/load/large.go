@@ -26,6 +26,9 @@ func tooLarge(err error) bool {
 func (s *Server) readInPieces(ctx context.Context, item *Item) error {
 	for b := new(backoff); ; {
 		r := pieceReader{ctx: ctx, server: s, key: item.Key}
+		if s.tellsVersions() {
+			item.version = r.do(Command{versionCommand, r.key}).at(0).text()
+		}
 		e := r.entry()
 		switch {
 		case slices.ContainsFunc([]string{"WRONGTYPE", "NOGROUP", "no such key"}, func(code string) bool { return redis.HasErrorPrefix(r.err, code) }):

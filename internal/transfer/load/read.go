@@ -37,10 +37,18 @@ type Item struct {
 	Doubt int64
 
 	payload []byte // if it was read by DUMP
+	version string // as the reading began, if the server tells that
 }
 
 // Exists reports whether there is such a key.
 func (item *Item) Exists() bool { return item.Type != 0 || item.Lacks != "" }
+
+const versionCommand = "HS.VERSION"
+
+func (s *Server) tellsVersions() bool {
+	format, _ := strconv.Atoi(s.Info["cluster_format"])
+	return s.IsHomestead() && format >= 7
+}
 
 // Read returns some keys, of any type and size. It needs an earlier Survey.
 func (s *Server) Read(ctx context.Context, keys [][]byte) ([]*Item, error) {
@@ -50,13 +58,17 @@ func (s *Server) Read(ctx context.Context, keys [][]byte) ([]*Item, error) {
 		expiry = "PTTL"
 	}
 	began := clock.Earliest()
-	answers, errs, err := s.ask(ctx, keys, "DUMP", expiry)
+	names := []string{"DUMP", expiry}
+	if s.tellsVersions() {
+		names = append(names, versionCommand)
+	}
+	answers, errs, err := s.ask(ctx, keys, names...)
 	items, ended := make([]*Item, len(answers)), clock.Latest()
 	for i := 0; i < len(answers) && err == nil; i++ {
 		item := &Item{Entry: rdb.Entry{Key: keys[i]}}
 		switch items[i], err = item, errs[i]; {
 		case err == nil:
-			err = s.fill(item, answers[i][0], answers[i][1])
+			item.version, err = reply{answers[i]}.at(2).text(), s.fill(item, answers[i][0], answers[i][1])
 		case !s.IsHomestead():
 		case len(item.Key) > command.MaxKeyBytes: // so there is none
 			err = nil

@@ -30,8 +30,8 @@ type Part struct {
 	Version string
 	// Reaps says that it deletes the overdue keys that a SCAN meets. Otherwise it may count keys that it does not show.
 	Reaps bool
-	// BeganEmpty says that it has no key but those that clients have written since it started.
-	BeganEmpty bool
+	// Loaded is how many keys it is known to have begun with. It does not tell those of an append-only file's commands.
+	Loaded int64
 
 	info  map[string]string
 	name  string   // in its cluster
@@ -133,7 +133,7 @@ func describe(ctx context.Context, node *redis.Client, inCluster bool) (p *Part,
 	}
 	p.Version = fmt.Sprintln(p.info["run_id"], p.info["master_replid"], swaps, p.info["cluster_my_epoch"], p.slots)
 	p.Reaps = p.info["role"] == "master" && p.info["paused_actions"] == "none"
-	p.BeganEmpty = !inCluster && p.info["role"] == "master" && p.info["rdb_last_load_keys_loaded"] == "0" && p.info["aof_enabled"] == "0"
+	p.Loaded, _ = strconv.ParseInt(p.info["rdb_last_load_keys_loaded"], 10, 64) // which Redis 6 lacks
 	p.clock, err = readClock(func() (int64, error) {
 		now, err := node.Time(ctx).Result()
 		return now.UnixMilli(), err

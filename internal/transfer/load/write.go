@@ -2,14 +2,12 @@ package load
 
 import (
 	"context"
-	"crypto/rand"
 	"crypto/sha1"
-	"encoding/binary"
 	"fmt"
+	"math/rand/v2"
 	"strconv"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
 	"github.com/redis/go-redis/v9"
 
 	"github.com/homestead-db/homestead/internal/redis/rdb"
@@ -22,23 +20,19 @@ type Change struct {
 	Force bool
 	// To deletes the key if it has no type.
 	To *rdb.Entry
-	// Before and After are Marks that the key has on either side of the piece under way.
+	// Before and After are marks that the key has on either side of the piece under way.
 	Before, After uint64
+	// ID is the piece's ONCE id.
+	ID uint64
 	// Begun says that the first piece was written, and Done that all were. A change that
 	// Write leaves undone has met another client's.
 	Begun, Done bool
 
-	pieces  [][]Command
-	members int64 // after the piece under way
-}
-
-// Marks returns two hashes of a key. One is of all that it holds. The other is of its size, and tells a key that is half written.
-func Marks(e *rdb.Entry) (whole, partial uint64) {
-	return e.Digest(), sizeMark(e.Type, members(e), e.ExpiresAt)
-}
-
-func sizeMark(t rdb.Type, members, expiresAt int64) uint64 {
-	return xxhash.Sum64(binary.AppendVarint(binary.AppendVarint([]byte{byte(t)}, members), expiresAt))
+	pieces [][]Command
+	// The key has so many members after the piece under way, and its parts add up to this.
+	members int64
+	parts   partSum
+	version string // after the last piece, if the server tells that
 }
 
 func members(e *rdb.Entry) int64 {
@@ -69,7 +63,7 @@ func growth(piece []Command) (members int64) {
 const unchanged = `if redis.sha1hex(tostring(redis.pcall(ARGV[1], KEYS[1]))) ~= ARGV[2] or redis.call('PEXPIRETIME', KEYS[1]) ~= tonumber(ARGV[3]) then
 return redis.error_reply('ABORTED the key has changed') end return 1`
 
-// guardedBytes is the size up to which a guard looks at all of a collection. Beyond it, it counts the members.
+// guardedBytes is the size up to which a guard looks at all of a collection, in a format without versions. Beyond it, it counts the members.
 const guardedBytes = 1 << 20
 
 // counters has the command that counts the members of each type.
@@ -90,6 +84,8 @@ func requireStill(item *Item) []Command {
 	switch {
 	case item.Type == 0:
 		return []Command{{"HS.REQUIRE", item.Key, "MISSING"}}
+	case item.version != "":
+		return requireReply(item.Key, versionCommand, []byte(item.version), item.ExpiresAt)
 	case item.payload != nil && (item.Type == rdb.String || Size(&item.Value) <= guardedBytes):
 		return requireReply(item.Key, "DUMP", item.payload, item.ExpiresAt)
 	case item.Type == rdb.String:
@@ -114,7 +110,11 @@ func (s *Server) Write(ctx context.Context, changes []*Change, intend func([]*Ch
 	for err == nil && len(changes) > 0 {
 		commands := make([]Command, len(changes))
 		for i, c := range changes {
-			commands[i] = Atomically(c.To.Key, []any{"ONCE", rand.Text()[:16]}, c.next()...)
+			piece := c.next()
+			if c.ID = rand.Uint64() | 1; len(c.pieces) > 0 && s.tellsVersions() {
+				piece = append(piece, Command{versionCommand, c.To.Key})
+			}
+			commands[i] = once(c.To.Key, c.ID, piece...)
 		}
 		if err = intend(changes); err == nil {
 			changes, err = s.writePieces(ctx, changes, commands)
@@ -123,18 +123,45 @@ func (s *Server) Write(ctx context.Context, changes []*Change, intend func([]*Ch
 	return err
 }
 
+func once(key []byte, id uint64, commands ...Command) Command {
+	return Atomically(key, []any{"ONCE", fmt.Sprintf("%016x", id)}, commands...)
+}
+
+// Ran reports of each change's piece whether it ran, in the last day. One that has not never will.
+func (s *Server) Ran(ctx context.Context, changes []*Change) (ran []bool, _ error) {
+	var probes []Command
+	for _, c := range changes {
+		probes = append(probes, once(c.To.Key, c.ID, Command{"EXISTS", c.To.Key}))
+	}
+	replies, err := s.Run(ctx, probes)
+	for i := 0; i < len(replies) && err == nil; i++ {
+		used := redis.HasErrorPrefix(replies[i].Err(), "ONCE id was already used") || redis.HasErrorPrefix(replies[i].Err(), "ERASED")
+		if ran = append(ran, used); !used {
+			err = succeeded(replies[i])
+		}
+	}
+	return ran, err
+}
+
 // next takes the next piece, and returns it after its guard.
 func (c *Change) next() []Command {
 	var guard []Command
 	piece := c.pieces[0]
 	if c.pieces = c.pieces[1:]; c.Begun {
-		guard = requireCount(c.To, c.members, 0)
+		if guard = requireCount(c.To, c.members, 0); c.version != "" {
+			guard = requireReply(c.To.Key, versionCommand, []byte(c.version), 0)
+		}
 		c.Before, c.members = c.After, c.members+growth(piece)
 	} else if c.Before, c.members = c.From.Digest(), members(head(c.To)); !c.Force {
 		guard = requireStill(c.From)
 	}
-	if c.After = sizeMark(c.To.Type, c.members, 0); len(c.pieces) == 0 {
+	switch {
+	case len(c.pieces) == 0:
 		c.After = c.To.Digest()
+	case c.Begun:
+		c.After = c.parts.add(piece...)
+	default:
+		c.After = c.parts.begin(head(c.To))
 	}
 	return append(guard, piece...)
 }
@@ -145,6 +172,9 @@ func (s *Server) writePieces(ctx context.Context, changes []*Change, commands []
 	for i := 0; i < len(replies) && err == nil; i++ {
 		if c := changes[i]; replies[i].Err() == nil {
 			if c.Begun, c.Done = true, len(c.pieces) == 0; !c.Done {
+				if results := (reply{replies[i].Val()}).at(1).all(); s.tellsVersions() && len(results) > 0 {
+					c.version = results[len(results)-1].text()
+				}
 				open = append(open, c)
 			}
 		} else if !redis.HasErrorPrefix(replies[i].Err(), "ABORTED") {

@@ -1,0 +1,105 @@
+package cluster
+
+import (
+	"testing"
+
+	"github.com/redis/go-redis/v9"
+
+	"github.com/homestead-db/homestead/internal/redis/rdb"
+	"github.com/homestead-db/homestead/internal/transfer/load"
+)
+
+// comeBackEmpty has an import copy two keys from a source with an append-only file, which then loses them.
+func (m *move) comeBackEmpty() {
+	m.there("MSET", "sold:1", 5000, "sold:2", 5000)
+	m.follow().kill()
+	m.there("FLUSHALL")
+	m.source.Restart(m)
+	m.awaitText("PONG", m.source, "PING")
+}
+
+func TestAnImportUndoesNoChangeToItsCopies(t *testing.T) {
+	w := startForImports(t)
+
+	w.runMove("nor does a source that came back empty, however many keys it has made anew", func(m *move) {
+		m.comeBackEmpty()
+		for _, key := range []string{"sold:1", "sold:2"} {
+			m.there("INCR", key)
+			m.start().expect(false, "has restarted or is another server")
+			m.expectAll(usWest, "strong", 5000, "sold:1", "sold:2")
+		}
+		m.start("--accept-restart").expect(true, equals)
+		m.expectAll(usWest, "strong", 1, "sold:1", "sold:2")
+	}, "--appendonly", "yes", "--appendfsync", "always")
+
+	w.runMove("a copy that another client deletes stays deleted", func(m *move) {
+		m.there("SET", "deleted", 1)
+		m.there("SET", "erased", 1, "EX", 100_000)
+		run := m.follow()
+		m.here("DEL", "deleted")
+		m.here("HS.ERASE", "erased")
+		run.cutOver().expect(false, "2 keys with a copy that another client has since deleted")
+		m.start("--skip").expect(true, "but for the 2 keys left out")
+		m.expectAll(usWest, "strong", nil, "deleted", "erased")
+	})
+
+	w.runMove("the home notices any change to a large collection", func(m *move) {
+		m.script(`for i = 1, 20000 do redis.call('HSET', 'large', i, i) end`)
+		m.start().expect(true)
+		cluster, read := m.dialCluster()
+		copied := read("large")
+		m.here("HSET", "large", 1, "theirs")
+		m.must(cluster.Write(m.Context(), []*load.Change{{From: copied, To: &rdb.Entry{Key: copied.Key}}}, func([]*load.Change) error { return nil }))
+		m.expectHere("theirs", "HGET", "large", 1)
+
+		field, rewrite := copied.Members[0].Name, &load.Change{From: read("large"), To: &copied.Entry}
+		m.must(cluster.Write(m.Context(), []*load.Change{rewrite}, func([]*load.Change) error {
+			if rewrite.Begun {
+				m.here("HSET", "large", field, "amid the pieces")
+			}
+			return nil
+		}))
+		if rewrite.Done || load.PartialMark(&read("large").Entry) == rewrite.Before {
+			m.Error("a change amid the pieces passes for the import's own")
+		}
+	})
+
+	w.runMove("a key that is half written is known again, and so is a write that has run", func(m *move) {
+		m.script(`for i = 1, 50 do
+			local word = string.rep(i, 5000)
+			redis.call('HSET', 'half:hash', word, i) redis.call('SADD', 'half:set', word) redis.call('ZADD', 'half:zset', (1 - i) / 7, word)
+			redis.call('RPUSH', 'half:list', word) redis.call('XADD', 'half:stream', i, 'f', word)
+		end`)
+		m.there("XGROUP", "CREATE", "half:stream", "g", 0)
+		m.there("XREADGROUP", "GROUP", "g", "c", "COUNT", 9, "STREAMS", "half:stream", ">")
+		m.there("XDEL", "half:stream", 1, 5)
+		m.start().expect(true)
+		cluster, read := m.dialCluster()
+		for _, kind := range []string{"hash", "set", "zset", "list", "stream"} {
+			c := &load.Change{From: read("half:" + kind), To: &read("half:" + kind).Entry}
+			c.To.ExpiresAt = 1 << 45 // which takes one more piece
+			m.must(cluster.Write(m.Context(), []*load.Change{c}, func([]*load.Change) error {
+				if c.Begun && load.PartialMark(&read("half:"+kind).Entry) != c.Before {
+					m.Errorf("a %s that is half written passes for another client's", kind)
+				}
+				return nil
+			}))
+			if ran, err := cluster.Ran(m.Context(), []*load.Change{c, {To: c.To, ID: 2}}); !c.Done || err != nil || !ran[0] || ran[1] {
+				m.Errorf("of a %s's last write and one that was never sent, %v have run (%v)", kind, ran, err)
+			}
+		}
+	})
+}
+
+func (m *move) dialCluster() (_ *load.Server, read func(key string) *load.Item) {
+	cluster, err := load.Dial(m.Context(), redis.Options{Addr: m.addr(usWest)})
+	m.must(err)
+	m.Cleanup(func() { _ = cluster.Close() })
+	_, err = cluster.Survey(m.Context(), func(error) {})
+	m.must(err)
+	return cluster, func(key string) *load.Item {
+		items, err := cluster.Read(m.Context(), [][]byte{[]byte(key)})
+		m.must(err)
+		return items[0]
+	}
+}
