@@ -8,10 +8,10 @@
 
 **The fix.** A receiver lists the other shards that have sent to it. Its erasure sends each of them a tombstone, for a partition that has nothing else. That is an ordinary send, so it outlives any fault, and v0.7.0 can run it. It also reaches the logs of nodes that lack the receiver's shard.
 
-A send is settled a second or so after it has run, and so perhaps after that purge. So deleting a send that is older than the last erasure makes another purge due. A replica that starts with a purge due takes the present for that erasure's date. It misses a send that is settled only after both a whole purge and a restart.
+A send is settled a second or so after it has run, and so perhaps after that purge. So deleting a send that is older than the last erasure makes another purge due. A replica that has restarted, or was rebuilt, reads that date from its tombstones, in the first checkpoint that deletes a send.
 
 Telling every shard would need no list, but would take a thousand sends for each erasure. With the list there is at most one for each send that was received.
 
-**The cost.** One more read for each delivery, and more shards to purge. Sends that v0.7.0 delivered are in no list, and stay until their shard's next purge or merge.
+**The cost.** One more read for each delivery, and more shards to purge. Sends that v0.7.0 delivered are in no list, so each shard that has had a send is purged once after `finish-upgrade`.
 
-**Test.** `TestErasingAReceiverHasItsSendersShardPurge`.
+**Tests.** `TestErasingAReceiverHasItsSendersShardPurge`, `TestASendThatIsSettledAfterAPurgeAndARestartCallsForAnother` and `TestAShardThatSentBeforeAnUpgradeIsPurgedAfterIt`.

@@ -3,6 +3,7 @@ package cell
 import (
 	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/core/clock"
+	"github.com/homestead-db/homestead/internal/core/founding"
 	"github.com/homestead-db/homestead/internal/core/lane"
 	"github.com/homestead-db/homestead/internal/core/outbox"
 	"github.com/homestead-db/homestead/internal/redis/event"
@@ -17,6 +18,7 @@ type relayed struct{ streamed }
 
 func (r relayed) Store() *store.Bank          { return r.store() }
 func (r relayed) FormatVersion() wire.Version { return r.format.Version() }
+func (r relayed) FoundedIn() wire.Version     { return founding.ID(r.env.Founding()).Format() }
 func (r relayed) Date() (clock.Date, bool)    { return r.clock.Date(r.env.Now()) }
 
 func (r relayed) Owns(id lane.ID) bool {

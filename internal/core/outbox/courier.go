@@ -46,6 +46,7 @@ type courier struct {
 	settling  int
 	noting    bool // in the progress, that the shard sends
 
+	legacyPurge legacyPurge
 	scanner
 	trouble error // of the last scan or settlement
 }
@@ -119,6 +120,7 @@ func (c *courier) enqueue(s event.Send) {
 
 func (c *courier) tick(now time.Duration, date clock.Date) {
 	c.tickScanner(now)
+	c.tickLegacyPurge(now, date)
 	for q := c.paused.Front(); q != nil && now >= (*q).retryAt; q = c.paused.Front() {
 		c.ready.Push(c.paused.Pop())
 	}

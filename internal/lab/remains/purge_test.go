@@ -310,3 +310,25 @@ func TestErasingOneUserOverAndOverStopsNoCheckpoint(t *testing.T) {
 		t.Errorf("a minute later an erasure gives %q", got)
 	}
 }
+
+func TestAPurgeIsDueWhileAReaderKeepsOldTables(t *testing.T) {
+	s := openShard(t, t.TempDir())
+	s.fill()
+	reader := s.data.Snapshot() // as a backup or a copy of the shard takes
+	s.do("ann", "", "HS.ERASE", "{ann}")
+	s.save()
+	s.reclaim(math.MaxInt64)
+	paths, _ := Search(s.dir, oneShard, secret) // a newer table may be half written
+	if len(paths) == 0 || s.store.PurgesDue() != 2 {
+		t.Errorf("the value is in %q, and %d purges are due beside the log's", paths, s.store.PurgesDue()-1)
+	}
+	reader.Close()
+	for began := time.Now(); s.store.PurgesDue() != 1; time.Sleep(time.Millisecond) {
+		if time.Since(began) > time.Minute {
+			t.Fatal("the purge is still due, though its reader has gone")
+		}
+	}
+	if paths, _ := Search(s.dir, oneShard, secret); len(paths) > 0 {
+		t.Errorf("no purge is due, and the value is in %q", paths)
+	}
+}

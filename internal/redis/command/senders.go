@@ -9,6 +9,7 @@ import (
 
 	"github.com/homestead-db/homestead/internal/base/partition"
 	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/storage/store"
 )
 
@@ -19,6 +20,9 @@ import (
 const sendersPrefix = "\x00\x00\x00\x00\x00\x00\x00\x00\x80\x00\x00\x00\x00\x00\x00\x10"
 
 const slotBytes = 2
+
+// SendersSince is the format from which every node keeps those lists.
+const SendersSince wire.Version = 7
 
 func (r *Runner) noteSender(from []byte) {
 	cluster := topology.Cluster{Shards: max(r.env.Shards, 1)}
@@ -44,11 +48,22 @@ func (r *Runner) purgeSenders(atMillis int64) {
 	}
 	for list = slices.Clone(list); len(list) >= slotBytes; list = list[slotBytes:] {
 		slot := topology.Slot(binary.BigEndian.Uint16(list) % topology.Slots)
-		name := purgeTag(purgeNumbers()[slot])
-		tombstone := store.Write{Slot: slot, Space: store.Members, Key: appendTombstoneKey(nil, name), Value: binary.AppendUvarint(nil, uint64(atMillis))}
-		r.post(name, [][]byte{[]byte("hs.load"), name, []byte("0"), strconv.AppendInt(nil, math.MaxInt64, 10), []byte(LoadPut), store.AppendPut(nil, tombstone)})
+		r.post(purgeStep(slot, atMillis, math.MaxInt64))
 	}
 	r.delete(store.Members, r.ownKey(sendersPrefix))
+}
+
+// purgeStep returns the command that stores a tombstone in a slot, unless that has one from after some date.
+func purgeStep(slot topology.Slot, atMillis, unlessAfter int64) (name []byte, words [][]byte) {
+	name = purgeTag(purgeNumbers()[slot])
+	tombstone := store.Write{Slot: slot, Space: store.Members, Key: appendTombstoneKey(nil, name), Value: binary.AppendUvarint(nil, uint64(atMillis))}
+	return name, [][]byte{[]byte("hs.load"), name, []byte("0"), strconv.AppendInt(nil, unlessAfter, 10), []byte(LoadPut), store.AppendPut(nil, tombstone)}
+}
+
+// FirstPurge returns a program that makes a purge due in a shard, and that fails with LoadErasedCode ever after.
+func FirstPurge(slots topology.SlotRange, atMillis int64) (name []byte, _ Program) {
+	name, words := purgeStep(slots.End-1, atMillis, 0)
+	return name, Program{Commands: [][][]byte{words}}
 }
 
 // purgeTag names a partition that has nothing but such a tombstone.

@@ -5,7 +5,6 @@ import (
 
 	"github.com/homestead-db/homestead/internal/base/partition"
 	"github.com/homestead-db/homestead/internal/base/topology"
-	"github.com/homestead-db/homestead/internal/lab/knownbug"
 	"github.com/homestead-db/homestead/internal/redis/event"
 )
 
@@ -55,17 +54,4 @@ func TestErasingAReceiverPurgesASendThatWasRestoredAfterItHadRun(t *testing.T) {
 	if receiver.check("hs.erase {q}", ":1"); len(receiver.outbox()) != 1 {
 		t.Error("the sender's shard is not told")
 	}
-}
-
-func TestErasingAReceiverPurgesASendThatAnEarlierReleaseDelivered(t *testing.T) {
-	sender, receiver := newHome(t), newReceiver(t)
-	sender.expect(program(Atomic, "hs.send set {q} secret"), "*1 +OK")
-	receiver.deliverAll(sender.outbox()) // which lists no sender, as it knows of no other shard
-	receiver.env.Shards = 64
-	receiver.check("hs.erase {q}", ":1")
-	knownbug.Expect(t, "sent-value-outlasts-an-erasure", func(t testing.TB) {
-		if len(receiver.outbox()) == 0 {
-			t.Error("the sender's shard is not told")
-		}
-	})
 }

@@ -41,6 +41,8 @@ type Base interface {
 	Scrub(from []byte, left *int64) (next []byte, err error)
 	// Has reports that a file which was named in an error is still part of it.
 	Has(path string) bool
+	// Unused names the tables in its folder that are no part of it. Readers may keep those that it has replaced.
+	Unused() ([]string, error)
 	// Link makes a folder that has the same content, and shares its files as far as it can.
 	Link(dir string) error
 	Close() error

@@ -162,6 +162,17 @@ func (p *Pebble) Has(path string) bool {
 	return err != nil
 }
 
+// Unused implements Base.
+func (p *Pebble) Unused() ([]string, error) {
+	tables, err := p.tables()
+	used := map[string]bool{}
+	for number := range tables {
+		used[tableName(number)] = true
+	}
+	names, unlisted := p.engine.FS.List(p.dir)
+	return slices.DeleteFunc(names, func(name string) bool { return used[name] || !strings.HasSuffix(name, TableSuffix) }), cmp.Or(err, unlisted)
+}
+
 func (p *Pebble) scrubTable(number uint64, left *int64) error {
 	e := p.engine
 	name := e.FS.PathJoin(p.dir, tableName(number))

@@ -108,6 +108,9 @@ func (m *Tree) Scrub(from []byte, left *int64) (next []byte, err error) {
 // Has implements Base.
 func (m *Tree) Has(string) bool { return true }
 
+// Unused implements Base.
+func (m *Tree) Unused() ([]string, error) { return nil, nil }
+
 // Link leaves the tree out, as nobody could open it.
 func (m *Tree) Link(string) error { return nil }
 

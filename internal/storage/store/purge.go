@@ -7,7 +7,10 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
+	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
@@ -21,6 +24,8 @@ import (
 
 // TombstonePrefix begins the key in Members that notes a partition's erasure. A checkpoint that has one makes a purge due.
 const TombstonePrefix = "\x00\x00\x00\x00\x00\x00\x00\x00\x80\x00\x00\x00\x00\x00\x00\x00"
+
+const tombstonesEnd = "\x00\x00\x00\x00\x00\x00\x00\x00\x80\x00\x00\x00\x00\x00\x00\x01"
 
 // These files say that a purge is due: of a volume, now or once it has switched to its staged copy, and of the node's log.
 const purgeFile, stagedPurgeFile, logPurgeFile = "purge-due", "purge-due-after-copy", "log-purge-due"
@@ -44,11 +49,36 @@ func (sh *Bank) notePurge(r record) {
 		_, valueAt, end := r.layout()
 		atMillis, _ := binary.Uvarint(r[valueAt:end])
 		sh.tombstone, sh.erasedAtMillis = true, max(sh.erasedAtMillis, atMillis)
-	} else if sh.erasedAtMillis > 0 && r.operation() == opDelete && bytes.HasPrefix(r.key(), []byte(OutboxPrefix)) {
+	} else if r.operation() == opDelete && bytes.HasPrefix(r.key(), []byte(OutboxPrefix)) {
 		var number [8]byte
 		copy(number[1:], r.key()[len(OutboxPrefix):])
-		sh.tombstone = sh.tombstone || binary.BigEndian.Uint64(number[:])/SendsPerMilli <= sh.erasedAtMillis
+		sentMillis := max(binary.BigEndian.Uint64(number[:])/SendsPerMilli, 1)
+		sh.tombstone, sh.settledMillis = sh.tombstone || sentMillis <= sh.erasedAtMillis, min(cmp.Or(sh.settledMillis, sentMillis), sentMillis)
 	}
+}
+
+// A storedErasure is the last of those that a bank was opened or filled with, and so never applied.
+type storedErasure struct {
+	known    bool
+	atMillis uint64
+}
+
+// lastStoredErasure reads the tombstones once. If it cannot, any date is possible.
+func (sh *Bank) lastStoredErasure() (atMillis uint64) {
+	var tx Tx
+	for slot := sh.bounds.First; slot < sh.bounds.End && !sh.stored.known; slot++ {
+		sh.Begin(&tx, slot)
+		tx.Scan(Members, []byte(TombstonePrefix), []byte(tombstonesEnd), func(_, value []byte) bool {
+			atMillis, _ = binary.Uvarint(value)
+			sh.stored.atMillis = max(sh.stored.atMillis, atMillis)
+			return true
+		})
+		if tx.End() != nil {
+			return math.MaxUint64
+		}
+	}
+	sh.stored.known = true
+	return sh.stored.atMillis
 }
 
 // incurDebts notes, ahead of a checkpoint's commit, the purges that one of its banks calls for. A purge reaches
@@ -59,6 +89,9 @@ func (f *frozenBank) incurDebts(tombstones bool) (err error) {
 		tombstones = tombstones || staged
 	} else if !f.live {
 		debt = sh.stagedDebt
+	}
+	if sh.stored.known = sh.stored.known && f.wasLive && f.intake == nil; f.live && f.settled != 0 && !tombstones {
+		tombstones = f.settled <= sh.lastStoredErasure()
 	}
 	if tombstones {
 		err = debt.Incur()
@@ -82,7 +115,7 @@ func (s *Store) PurgesDue() (n int) {
 	for _, v := range s.opened() {
 		debts = append(debts, v.debt)
 		_, copied := v.inbox.Held() // which no purge reaches, as it is soon cleared
-		if erasures, due := v.debt.Due(); copied && erasures > 0 && !due {
+		if erasures, due := v.debt.Due(); !due && (copied && erasures > 0 || v.replaced.remain(v.index())) {
 			n++
 		}
 	}
@@ -95,6 +128,29 @@ func (s *Store) PurgesDue() (n int) {
 		n++
 	}
 	return n
+}
+
+// replacedTables are those that a merge of all has left. Pebble deletes them once their readers have finished.
+type replacedTables struct {
+	mu    sync.Mutex
+	names []string
+}
+
+func (r *replacedTables) set(names []string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.names = names
+}
+
+func (r *replacedTables) remain(index lsm.Base) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if len(r.names) == 0 {
+		return false
+	} else if unused, err := index.Unused(); err == nil {
+		r.names = slices.DeleteFunc(r.names, func(name string) bool { return !slices.Contains(unused, name) })
+	}
+	return len(r.names) > 0
 }
 
 func (v keptVolume) Debt() *upkeep.Debt { return v.debt }

@@ -55,6 +55,7 @@ type volume struct {
 	debt     *upkeep.Debt
 	// stagedDebt is never paid, as tombstones stay for good, and so every later copy has some too.
 	stagedDebt *upkeep.Debt
+	replaced   replacedTables
 
 	writing sync.Mutex // held for a commit, and for what follows
 	saved   stamp
@@ -247,9 +248,6 @@ func readStamp(b lsm.Base) (last stamp, bank int, err error) {
 // resume makes a new bank the one that a stamp describes.
 func (sh *Bank) resume(saved *bankStamp) error {
 	sh.blank, sh.beganEmpty = sh.saved.count == 0, sh.saved.count == 0
-	if _, due := sh.debt.Due(); due {
-		sh.erasedAtMillis = uint64(sh.store.now().UnixMilli())
-	}
 	// A crash or an old disk may have cut off entries that another replica has copied. A file that grew
 	// again could reach the same extent with others.
 	saved.tail = 0
@@ -351,6 +349,7 @@ func (v *volume) dropFiles() {
 
 func (v *volume) close() error {
 	v.inbox.Close()
+	v.replaced.set(nil)
 	for _, sh := range v.banks {
 		sh.files.Swap(new(history.Set).With(nil)).Release()
 		sh.outcomes.Swap(once.Empty(v.history)).Release()

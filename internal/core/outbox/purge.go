@@ -1,0 +1,30 @@
+package outbox
+
+import (
+	"time"
+
+	"github.com/homestead-db/homestead/internal/core/call"
+	"github.com/homestead-db/homestead/internal/core/clock"
+	"github.com/homestead-db/homestead/internal/redis/command"
+	"github.com/homestead-db/homestead/internal/redis/resp"
+)
+
+// A receiver does not list the senders that v0.7.0 delivered from, so its erasure cannot have their shards purged.
+// Hence each shard that has had a send is purged once, when no node can go back to that release.
+
+type legacyPurge struct {
+	done    bool
+	retryAt time.Duration
+}
+
+func (c *courier) tickLegacyPurge(now time.Duration, date clock.Date) {
+	p := &c.legacyPurge
+	if p.done || now < p.retryAt || !c.progress.Sends || c.replica.FormatVersion() < command.SendersSince || c.replica.FoundedIn() >= command.SendersSince {
+		return
+	}
+	p.retryAt = now + call.Timeout
+	name, program := command.FirstPurge(c.cluster.SlotsOf(c.shard), (date.Latest + maxSkew).Milliseconds())
+	c.call(newCall(call.Write, name, program), func(_ resp.Value, err error) {
+		p.done = p.done || err == nil || hasCode(err, command.LoadErasedCode)
+	})
+}
