@@ -253,7 +253,7 @@ type group struct {
 
 func parseGroup(e entry) *group {
 	n := numbers(e.value)
-	return &group{e.name[len(groupRows):], n.take(), n.takeID(), n.take(), n.takeID(), n.take(), n.take()}
+	return &group{bytes.TrimPrefix(e.name, groupRows), n.take(), n.takeID(), n.take(), n.takeID(), n.take(), n.take()}
 }
 
 func (g *group) row() entry {

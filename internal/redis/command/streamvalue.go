@@ -33,6 +33,10 @@ func (o *object) streamValue() *rdb.StreamValue {
 			out.Consumers, places[c.number] = append(out.Consumers, rdb.Consumer{Name: c.name, SeenAt: c.seen, ActiveAt: c.active}), i
 		}
 		for _, d := range s.deliveries(s.rowsOf(g.pending())) {
+			if _, owned := places[d.ownerID]; !owned {
+				o.r.refuse(errDamaged)
+				break
+			}
 			out.Pending = append(out.Pending, rdb.Pending{ID: d.id.exported(), Consumer: places[d.ownerID], DeliveredAt: d.at, Deliveries: uint64(d.count)})
 		}
 		v.Groups = append(v.Groups, out)
