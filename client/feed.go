@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/redis/go-redis/v9"
 	"golang.org/x/sync/errgroup"
 )
 
@@ -73,7 +74,8 @@ type Consumer struct {
 // partition's changes come in order. Changes count as done once handle has returned nil. If the process
 // stops before the cluster has heard of that, the next gets them again, in whichever region it runs.
 //
-// The error is ErrGap if the group has fallen behind what the feed retains. To go on, see docs/feeds.md.
+// The error is ErrGap if the group has fallen behind what the feed retains, or was lost with an earlier
+// feed of that name. To go on, see docs/feeds.md.
 func (c *Client) Consume(ctx context.Context, who Consumer, handle func(context.Context, []Change) error) error {
 	if who.Parts = max(who.Parts, 1); who.Part < 0 || who.Part >= who.Parts {
 		return fmt.Errorf("homestead: there is no part %d of %d", who.Part, who.Parts)
@@ -95,7 +97,11 @@ func (c *Client) Consume(ctx context.Context, who Consumer, handle func(context.
 
 // consume reads one stream. Every process does so under one name, and so inherits what the last left pending.
 func (c *Client) consume(ctx context.Context, key, group string, handle func(context.Context, []Change) error) error {
-	if _, err := c.do(ctx, request{args: []any{"XGROUP", "CREATE", key, group, 0}, crossesRegions: true}); err != nil && code(err) != "BUSYGROUP" {
+	_, err := c.do(ctx, request{args: []any{"XGROUP", "CREATE", key, group, 0, "RESUME"}, crossesRegions: true})
+	if redis.HasErrorPrefix(err, "unknown subcommand") { // v0.7.0 lacks that option
+		_, err = c.do(ctx, request{args: []any{"XGROUP", "CREATE", key, group, 0}, crossesRegions: true})
+	}
+	if err != nil && code(err) != "BUSYGROUP" {
 		return err
 	}
 	var done []any // an XACK, which shares the next read's trip
@@ -104,7 +110,9 @@ func (c *Client) consume(ctx context.Context, key, group string, handle func(con
 	}
 	for from, last := "0", int64(0); ; {
 		reply, err := c.do(ctx, request{before: done, args: read(from), again: read("0"), crossesRegions: true, patience: blockTime + replyTimeout})
-		if err != nil {
+		if code(err) == "NOGROUP" {
+			return fmt.Errorf("%w: %w", ErrGap, err)
+		} else if err != nil {
 			return err
 		}
 		ids, changes := changesIn(reply)

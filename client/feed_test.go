@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 )
 
@@ -84,5 +85,23 @@ func TestChangesThatADeadProcessTookLateComeFirst(t *testing.T) {
 	})
 	if got != 5 {
 		t.Errorf("it began at version %d", got)
+	}
+}
+
+func TestAGroupThatWasLostWithItsFeedGetsAGap(t *testing.T) {
+	var resumed atomic.Bool
+	restarted := func(words []string) string {
+		if words[0] == "XGROUP" {
+			resumed.Store(slices.Contains(words, "RESUME"))
+			return "+OK\r\n"
+		}
+		return map[bool]string{true: "-GAP the feed has lost entries\r\n", false: "-ERR it passed for a new group\r\n"}[resumed.Load()]
+	}
+	running := &script{replies: []string{"-ERR unknown subcommand or wrong number of arguments for 'CREATE'\r\n", "+OK\r\n", "-NOGROUP No such key\r\n"}}
+	for _, answer := range []func([]string) string{restarted, running.answer} {
+		c := connect(t, fakeRegion(t, "west", answer, "XGROUP", "XREADGROUP"))
+		if err := c.consume(t.Context(), "key", "group", nil); !errors.Is(err, ErrGap) {
+			t.Errorf("got %v", err)
+		}
 	}
 }

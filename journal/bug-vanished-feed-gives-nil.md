@@ -6,6 +6,6 @@ A model noted it [while mending feeds](bug-feed-silent-after-an-order.md). After
 
 **Fix.** A [dropped stream leaves a note](bug-repeated-create-has-no-snapshot.md), and a whole restore stores one for each stream that it leaves out. Any ID but `0` then gives `GAP`.
 
-A restore to before the feed's creation has no trace of it, and cannot tell its key from an application's own stream. Only the feed's own IDs give `GAP` there.
+A restore to before the feed's creation has no trace of it, and cannot tell its key from an application's own stream. Only the feed's own IDs give `GAP` there. No server can do better: the backup is the same whether the key later became a feed's or the application's, and in the second case nil is the right answer. The reader gets `GAP` once the feed is created again. `TestADateGivesAGapAfterARestoreToBeforeTheFeed` is expected to fail.
 
 **Tests.** `TestAPlainReaderOfAFeedThatIsGoneGetsAnError` and `TestAFeedThatARestoreLeavesOutGivesAnyReaderAnError` in `internal/redis/command`.

@@ -1,24 +1,16 @@
 package outbox
 
 import (
-	"time"
-
 	"github.com/homestead-db/homestead/internal/core/stream"
-	"github.com/homestead-db/homestead/internal/redis/command"
 	"github.com/homestead-db/homestead/internal/redis/event"
 )
 
 // declareGap goes on from the present, and has each of a follower's streams give its readers an error.
 // Erasures may be among what is lost, so it first reads their tombstones.
 func (p *pump) declareGap(f *follower) {
-	data, from, end := p.replica.Store().Snapshot(), f.cursor, p.applied()
-	var erasures []event.Erasure
-	var err error
+	from, end := f.cursor, p.applied()
 	f.reading = true
-	p.env.Background(func() {
-		defer data.Close()
-		erasures, err = command.Erasures(data, p.cluster.SlotsOf(p.shard))
-	}, func() {
+	p.readErasures(func(erasures []event.Erasure, err error) {
 		if f.reading = false; err != nil {
 			f.trouble, f.ableAt = err, p.env.Now()
 		} else if p.pump == p && f.cursor == from {
@@ -36,13 +28,8 @@ func (p *pump) skipTo(f *follower, end stream.Cursor, erasures []event.Erasure) 
 	catalog := p.feeds()
 	date, _ := p.replica.Date()
 	for i := range catalog.Feeds {
-		feed, byStream := &catalog.Feeds[i], map[int][]event.Erasure{}
-		for _, e := range erasures {
-			if age := date.Earliest - time.Duration(e.AtMillis)*time.Millisecond; int64((age-lateEntryTime)/time.Second) <= feed.RetainSeconds {
-				number := int(command.FeedHash(e.Name)) % feed.Streams
-				byStream[number] = append(byStream[number], e)
-			}
-		}
+		feed := &catalog.Feeds[i]
+		byStream := erasuresByStream(feed, erasures, date.Earliest)
 		for number := range feed.Streams {
 			if o := p.outletFor(f, feed, number); o != nil {
 				o.addGap(end, stream.Date(date.Latest), byStream[number])
@@ -52,19 +39,15 @@ func (p *pump) skipTo(f *follower, end stream.Cursor, erasures []event.Erasure) 
 	f.cursor, f.gapped, p.urgent = end, false, true
 }
 
-// lateEntryTime allows for an entry that was appended, or trimmed, long after it was due.
-const lateEntryTime = 24 * time.Hour
-
 // addGap moves the stream's cursor only with the last of the erasures.
-func (o *outlet) addGap(end stream.Cursor, date stream.Date, erasures []event.Erasure) {
-	const erasureBytes = 128 // beside its name, for the work that it takes
-	b, size := o.begin(o.follower.cursor, date), 0
-	for _, e := range erasures {
-		if size += erasureBytes + len(e.Name); size > batchBytes {
+func (o *outlet) addGap(end stream.Cursor, date stream.Date, erasures [][]event.Erasure) {
+	b := o.begin(o.follower.cursor, date)
+	for i, some := range erasures {
+		if i > 0 {
 			b.End = b.After
-			b, size = o.begin(o.follower.cursor, date), erasureBytes+len(e.Name)
+			b = o.begin(o.follower.cursor, date)
 		}
-		b.Erasures = append(b.Erasures, e)
+		b.Erasures = some
 	}
 	b.End, b.Gap = event.Cursor(end), true
 }

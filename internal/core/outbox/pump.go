@@ -45,6 +45,7 @@ type pump struct {
 
 	snapshots []*snapshot
 	tending   tending
+	retelling *repair
 }
 
 // A follower reads the log for some of a pump's outlets.
@@ -73,7 +74,7 @@ func newFollower(start stream.Cursor, now time.Duration) *follower {
 
 func (p *pump) idle() bool {
 	f := p.front
-	return f.bytes == 0 && len(p.rear) == 0 && (f.gapped || !f.more && f.cursor.Covers(p.changed))
+	return f.bytes == 0 && len(p.rear) == 0 && p.retelling == nil && (f.gapped || !f.more && f.cursor.Covers(p.changed))
 }
 
 func (p *pump) tick(now time.Duration, onDuty bool) {
@@ -88,6 +89,7 @@ func (p *pump) tick(now time.Duration, onDuty bool) {
 		p.tickStragglers(now)
 		p.tickSnapshots(now)
 		p.tickTending(now)
+		p.tickRetelling(now)
 	}
 }
 

@@ -88,7 +88,7 @@ func (p *repair) interruptStreams() (calls []*call.Call) {
 		p.logger.Error("the feeds have a gap, as an order may have given up data")
 		p.counts.Gaps++
 	}
-	return calls
+	return append(calls, p.askForErasures(calls)...)
 }
 
 func (p *repair) finish() []*call.Call {

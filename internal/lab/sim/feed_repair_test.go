@@ -8,6 +8,7 @@ import (
 
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/call"
+	"github.com/homestead-db/homestead/internal/core/cell"
 )
 
 func TestAnOrderThatGivesUpDataGivesFeedsAGap(t *testing.T) {
@@ -79,5 +80,44 @@ func TestAStreamThatCannotBeToldOfAGapHoldsUpNoOther(t *testing.T) {
 		w.expectSeen("the feeds have a gap, as an order may have given up data")
 		restart()
 		w.awaitCopy([]string{user}, "feed:{"+w.nameIn(3, ":0")+":0}")
+	})
+}
+
+// The stream's shard goes back to before an erasure, which the user's shard still has, and has relayed.
+func TestAStreamThatAnOrderTookBackLearnsOfErasuresAgain(t *testing.T) {
+	t.Parallel()
+	l := referenceLayout()
+	l.nodesPerRegion, l.shards = 6, 2
+	playUnwatched(t, l, func(w *world) {
+		feed, user := w.nameIn(1, ":0"), w.userIn(euWest, 0)
+		awaitEntries := func(with, without string) {
+			w.until("entries with "+with, func() bool {
+				key := "feed:{" + feed + ":0}"
+				entries := string(w.answerTo(call.StrongRead, key, "XRANGE", key, "-", "+").Bytes)
+				return strings.Contains(entries, with) && !strings.Contains(entries, without)
+			})
+		}
+		w.feedOrder("CREATE", feed, "MATCH", "*", "STREAMS", "1")
+		w.answerTo(call.Write, user, "SET", user, "secret")
+		awaitEntries("secret", "erased")
+		w.run(second)
+		restore := w.backUp()
+		w.answerTo(call.Write, user, "HS.ERASE", user)
+		awaitEntries("erased", "secret")
+		w.run(10 * second)
+
+		w.unattended = true
+		restore(slices.DeleteFunc(slices.Clone(w.nodes()), func(p *process) bool {
+			return !slices.ContainsFunc(p.cells(), func(c *cell.Cell) bool { return c.Shard() == 1 })
+		})...)()
+		w.run(8 * second)
+		for range 3 {
+			for region := range topology.Region(len(w.cluster.Regions)) {
+				w.order(region, call.DeclareLost, region)
+			}
+			w.run(call.Timeout)
+		}
+		awaitEntries("erased", "secret")
+		w.expectSeen("the feeds have a gap, as an order may have given up data")
 	})
 }

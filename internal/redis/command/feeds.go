@@ -117,6 +117,9 @@ func (r *Runner) advance(encoded []byte) error {
 	if own := &news.Cursor[log.Lane]; log.Alone && r.env.Brevity.bounds() && own.Position == log.Head {
 		own.Position++
 	}
+	if news.Undone > 0 { // even if its sender's date is behind
+		news.Undone = max(news.Undone, p.Undone+1)
+	}
 	p.Raise(&news)
 	p.Scans = slices.DeleteFunc(p.Scans, func(s event.Scan) bool { return (&event.Catalog{Feeds: log.Feeds}).Find(s.Feed) == nil })
 	r.publish(progressPrefix, event.Progressed, p)

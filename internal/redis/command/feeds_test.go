@@ -10,6 +10,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/homestead-db/homestead/internal/lab/knownbug"
 	"github.com/homestead-db/homestead/internal/lab/market"
 	"github.com/homestead-db/homestead/internal/redis/event"
 	"github.com/homestead-db/homestead/internal/redis/resp"
@@ -567,4 +568,42 @@ func TestAScrubCanGoInStepsThatAnyLinkCarries(t *testing.T) {
 	if strings.Contains(fmt.Sprint(h.news()), "secret") {
 		t.Error("the scrub has left a value")
 	}
+}
+
+func TestAGroupThatWasLostWithItsFeedResumesWithAGap(t *testing.T) {
+	for _, restored := range []bool{false, true} {
+		h := newFedHome(t)
+		h.stream.env.Format = event.GroupsSince
+		h.stream.expect(program(Multi, "xgroup create feed:{f:0} g 0 resume; xgroup create feed:{f:0} told 0"), "*2 +OK +OK")
+		for range 500 {
+			h.relay(program(Single, "set {p}a 1"))
+		}
+		if pieces := h.stream.loadable(); restored {
+			h.stream = newHome(t)
+			h.stream.env.Format = event.GroupsSince
+			h.stream.enter([]byte("f:0"))
+			h.stream.words("HS.LOAD", "f:0", "1", "0", LoadPut, pieces[0])
+		} else {
+			h.onStream(event.Remove, nil)
+			h.feed.ID++
+		}
+		s := h.stream
+		h.onStream(event.Open, nil)
+		h.cursor = event.Cursor{}
+		h.relay(program(Single, "set {p}a 2"))
+		s.expect(program(Multi, "xgroup create feed:{f:0} g 0 resume; xgroup create feed:{f:0} new 0 resume; xgroup create feed:{f:0} told 0"), "*3 +OK +OK +OK")
+		s.check("xreadgroup group g c streams feed:{f:0} >", "-GAP …")
+		s.check("xgroup setid feed:{f:0} g 0", "+OK")
+		for _, name := range []string{"g", "new", "told"} {
+			s.check("xreadgroup group "+name+" c streams feed:{f:0} >", "*1 …")
+		}
+	}
+}
+
+func TestADateGivesAGapAfterARestoreToBeforeTheFeed(t *testing.T) {
+	knownbug.Expect(t, "vanished-feed-gives-nil", func(t testing.TB) {
+		restored := newHome(t)
+		restored.enter([]byte("f:0"))
+		restored.check("xread streams feed:{f:0} 1800000000000", "-GAP …")
+	})
 }

@@ -127,7 +127,7 @@ func (r *Runner) runOnFeed(op event.Op, key, feed, batch []byte) (result []byte,
 		s.founding, s.lost = r.env.Founding, s.takeID()
 		s.saveSummary()
 	}
-	dropped := s.feed > f.ID || s.feed < f.ID && r.lastDropped() >= f.ID
+	dropped := s.feed > f.ID || s.feed < f.ID && event.FeedID(r.dropped().Version) >= f.ID
 	unopened := s.feed < f.ID && !dropped
 	if unopened && op != event.Remove && op != event.Untended {
 		err = s.openFor(f.ID)
@@ -186,22 +186,6 @@ func (s *stream) openFor(id event.FeedID) error {
 	s.saveSummary()
 	return nil
 }
-
-// closeFor deletes a feed's stream, and keeps any call that is still on its way from opening it again.
-func (s *stream) closeFor(id event.FeedID) {
-	if s.fed {
-		s.remove()
-		s.purge()
-	}
-	s.r.noteDropped(id)
-}
-
-func (r *Runner) noteDropped(id event.FeedID) {
-	r.put(store.Members, r.ownKey(catalogPrefix), event.Encode(&event.Catalog{Version: uint64(id)}))
-}
-
-// lastDropped returns the last feed to have been closed in the partition, which has an empty catalog of that version.
-func (r *Runner) lastDropped() event.FeedID { return event.FeedID(r.catalog().Version) }
 
 // takeBatch decodes one, with the name of its shard's row and what is there.
 func (s *stream) takeBatch(encoded []byte) (b event.Batch, name section, source event.Source, _ error) {

@@ -8,7 +8,6 @@ import (
 	"strconv"
 
 	"github.com/homestead-db/homestead/internal/base/partition"
-	"github.com/homestead-db/homestead/internal/redis/event"
 	"github.com/homestead-db/homestead/internal/storage/once"
 	"github.com/homestead-db/homestead/internal/storage/store"
 )
@@ -134,7 +133,7 @@ func (r *Runner) loadPuts(effects []byte, nonce uint64, step []byte) error {
 		case tombstone && bytes.Equal(name, r.env.Partition):
 			r.put(w.Space, w.Key, w.Value)
 		case w.Space == store.Members && bytes.Equal(w.Key, r.ownKey(catalogPrefix)):
-			r.noteDropped(r.lastDropped())
+			r.loadDropped(w.Value)
 		case IsOfSends(w):
 			if err := r.loadOfSends(w); err != nil {
 				return err
@@ -202,6 +201,7 @@ type Load struct {
 // A pattern is for chosen users. It takes only the keys that match, and nothing of sends, as other users go on from where they are.
 func Loadable(effects, pattern []byte, nowMillis int64) (l Load) {
 	members, lost := map[uint64][]store.Write{}, func(w store.Write) bool { return store.Unfit(w.Value) }
+	var feeds []store.Write
 	for w := range store.Writes(effects) {
 		if _, at, tombstone := Erasure(w.Slot, w.Space, w.Key, w.Value); tombstone {
 			l.Writes, l.ErasedAt = append(l.Writes, w), at
@@ -210,9 +210,13 @@ func Loadable(effects, pattern []byte, nowMillis int64) (l Load) {
 		} else if _, id := Owner(w.Slot, w.Space, w.Key); id != 0 {
 			members[id] = append(members[id], w)
 		} else if key, ok := UserKey(w.Space, w.Key); ok && pattern == nil && isFeedRecord(key, w.Value) {
-			w.Space, w.Key, w.Value = store.Members, append([]byte(catalogPrefix), partition.Of(key)...), event.Encode(new(event.Catalog))
-			l.Writes = append(l.Writes, w)
+			w.Space, w.Key = store.Members, append([]byte(catalogPrefix), partition.Of(key)...)
+			feeds = append(feeds, w)
 		}
+	}
+	for _, w := range feeds {
+		w.Value = noteOfFeed(w.Value, members)
+		l.Writes = append(l.Writes, w)
 	}
 	l.Unkeyed = len(l.Writes)
 	redactOutcomes(l.Writes)

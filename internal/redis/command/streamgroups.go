@@ -64,7 +64,7 @@ func xgroup(r *Runner, args [][]byte) error {
 	} else if sub == "help" {
 		return r.help()
 	}
-	create, entriesRead, err := r.parseGroupOptions(args, sub)
+	options, err := r.parseGroupOptions(args, sub)
 	if err != nil {
 		return err
 	}
@@ -73,7 +73,7 @@ func xgroup(r *Runner, args [][]byte) error {
 		return err
 	}
 	switch g := s.group(args[3]); {
-	case !s.exists && !create:
+	case !s.exists && !options.makeStream:
 		return replyError("ERR The XGROUP subcommand requires the key to exist. " +
 			"Note that for CREATE you may want to use the MKSTREAM option to create an empty stream automatically.")
 	case sub == "destroy":
@@ -91,33 +91,41 @@ func xgroup(r *Runner, args [][]byte) error {
 	case len(args) > 8 || sub == "setid" && len(args) > 7:
 		return r.errSubcommandSyntax(args)
 	default:
-		return s.placeGroup(g, args, sub == "create", entriesRead)
+		return s.placeGroup(g, args, sub == "create", options)
 	}
 }
 
-func (r *Runner) parseGroupOptions(args [][]byte, sub string) (create bool, entriesRead int64, err error) {
-	entriesRead = unknownCount
+type groupOptions struct {
+	// resume has a group of a feed begin with a gap, if it was lost with an earlier feed.
+	makeStream, resume bool
+	entriesRead        int64
+}
+
+func (r *Runner) parseGroupOptions(args [][]byte, sub string) (o groupOptions, err error) {
+	o.entriesRead = unknownCount
 	var ok bool
 	for i := 5; i < len(args); i++ {
 		switch {
 		case sub == "create" && is(args[i], "mkstream"):
-			create = true
+			o.makeStream = true
+		case sub == "create" && is(args[i], "resume"):
+			o.resume = true
 		case !is(args[i], "entriesread") || i+1 == len(args):
-			return false, 0, r.errSubcommandSyntax(args)
+			return o, r.errSubcommandSyntax(args)
 		default:
 			i++
-			if entriesRead, ok = parseInt(args[i]); !ok {
-				return false, 0, errNotInteger
-			} else if entriesRead < unknownCount {
-				return false, 0, replyError("ERR value for ENTRIESREAD must be positive or -1")
+			if o.entriesRead, ok = parseInt(args[i]); !ok {
+				return o, errNotInteger
+			} else if o.entriesRead < unknownCount {
+				return o, replyError("ERR value for ENTRIESREAD must be positive or -1")
 			}
 		}
 	}
-	return create, entriesRead, nil
+	return o, nil
 }
 
 // placeGroup is XGROUP CREATE and SETID.
-func (s *stream) placeGroup(g *group, args [][]byte, create bool, entriesRead int64) (err error) {
+func (s *stream) placeGroup(g *group, args [][]byte, create bool, options groupOptions) (err error) {
 	id := s.lastID
 	switch {
 	case string(args[4]) == "$":
@@ -134,11 +142,14 @@ func (s *stream) placeGroup(g *group, args [][]byte, create bool, entriesRead in
 	case create:
 		g = &group{name: args[3], number: s.number(args[3])}
 	}
-	if *g = (group{name: g.name, number: g.number, lastDelivered: id, entriesRead: entriesRead}); id.zero() && s.fed {
+	if *g = (group{name: g.name, number: g.number, lastDelivered: id, entriesRead: options.entriesRead}); id.zero() && s.fed {
 		if g.lastDelivered, g.spared, g.placedAt = s.start(), s.lost, s.r.latest(); !create {
 			g.told = 1
 			s.dropLostDeliveries(g)
 		}
+	}
+	if create && s.fed && s.succeeds(g) && options.resume {
+		g.lastDelivered, g.spared, g.placedAt = streamID{}, streamID{}, 0
 	}
 	s.store(g.row())
 	return s.r.ok()

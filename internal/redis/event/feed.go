@@ -147,6 +147,9 @@ type Progress struct {
 	// While there are Stragglers, every other stream has got to Front.
 	Front      Cursor
 	Stragglers []Stream
+	// Undone rises whenever an order may have cost some stream its last changes. Retold is the last value
+	// since which every stream has been given the shard's erasures again.
+	Undone, Retold lane.Date
 }
 
 // A Stream is one of a feed's.
@@ -155,7 +158,7 @@ type Stream struct {
 	Number int
 }
 
-func (p *Progress) needsFormat7() bool { return len(p.Stragglers) > 0 }
+func (p *Progress) needsFormat7() bool { return len(p.Stragglers) > 0 || p.Undone > 0 || p.Retold > 0 }
 
 // A Scan is how far a feed's snapshot has come.
 type Scan struct {
@@ -182,6 +185,8 @@ func (p *Progress) Code(c *wire.Codec) {
 			wire.Int(c, &s.Feed)
 			wire.Int(c, &s.Number)
 		})
+		wire.Int(c, &p.Undone)
+		wire.Int(c, &p.Retold)
 	}
 }
 
@@ -203,6 +208,7 @@ func (p *Progress) Raise(other *Progress) {
 		p.Front, p.Stragglers = Cursor{}, nil
 	}
 	p.Sends, p.Rollback = p.Sends || other.Sends, max(p.Rollback, other.Rollback)
+	p.Undone, p.Retold = max(p.Undone, other.Undone), max(p.Retold, other.Retold)
 	for _, scan := range other.Scans {
 		if scan.Cursor > p.Scanned(scan.Feed) {
 			p.Scans = append(slices.DeleteFunc(p.Scans, func(s Scan) bool { return s.Feed == scan.Feed }), scan)
@@ -286,3 +292,23 @@ func (s *Source) Code(c *wire.Codec) {
 }
 
 func (s *Source) needsFormat7() bool { return s.Partial != (Cursor{}) }
+
+// A Dropped is what a stream's partition keeps once its feed is gone.
+type Dropped struct {
+	// Catalog has no feeds. Its version is the ID of the last to have been dropped.
+	Catalog
+	// Groups are hashes of the names of those that were lost, until they are created again.
+	Groups []uint64
+}
+
+// GroupsSince is the format that brought those.
+const GroupsSince wire.Version = 7
+
+// Code implements wire.Value.
+func (d *Dropped) Code(c *wire.Codec) {
+	if d.Catalog.Code(c); c.Since(GroupsSince) {
+		wire.Ints(c, &d.Groups, math.MaxInt)
+	}
+}
+
+func (d *Dropped) needsFormat7() bool { return len(d.Groups) > 0 }

@@ -1,0 +1,13 @@
+# A restarted consumer did not notice that its feed was new
+
+A model found it by reading. If a feed was dropped or left out of a restore, and then created again, Go's `Consume` made its group anew and went on. The changes between the two feeds were missing, with no `ErrGap`. A consumer that was running got `NOGROUP`, which was no `ErrGap` either.
+
+**Cause.** A group's place is in its stream, and went with it. `Consume` keeps nothing, so it could not tell a lost group from a new one.
+
+**Fix.** The note that a dropped stream leaves now lists its groups, up to 10,000. `XGROUP CREATE ... RESUME` has such a group begin before the gap that every feed opens with. `Consume` sends that, and takes `NOGROUP` for `ErrGap`.
+
+A gap for every new group on a key that had a feed would need no list, but is false for a group that really is new. A gap without the option would break programs that answer `NOGROUP` by creating the feed and the group again.
+
+**Cost.** The list needs format 7. A restore to before the group's creation has no trace of it.
+
+**Tests.** `TestAGroupThatWasLostWithItsFeedResumesWithAGap` in `internal/redis/command`, and `TestAGroupThatWasLostWithItsFeedGetsAGap` in `client`.
