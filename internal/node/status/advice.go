@@ -222,6 +222,11 @@ func (a *adviser) lines() (lines []string) {
 		}
 		lines = append(lines, line)
 	}
-	show(a.steps[risky:], "OR ELSE: ", "OR ELSE: ")
+	others := a.steps[risky:]
+	// Every region may offer to be vouched for, which is no way out for an operator who cannot.
+	if i := slices.IndexFunc(others, func(s *step) bool { return s.risk > unlessTrue }); i > 1 {
+		others = []*step{others[0], others[i]}
+	}
+	show(others, "OR ELSE: ", "OR ELSE: ")
 	return lines
 }

@@ -69,6 +69,21 @@ func TestRegionsThatAwaitAnEmptiedOneDoNotHideItsOrder(t *testing.T) {
 	}
 }
 
+func TestOffersToVouchDoNotHideTheOrderForADeadRegion(t *testing.T) {
+	const rebooted = "word from asia on what the cell may have forgotten (start or reconnect what is silent; if no disk in this region has been replaced, " +
+		"`homestead vouch` goes on; if asia is gone for good, `homestead declare-lost asia` gives up its writes)"
+	roster := Roster{Shards: 1, Regions: []string{"west", "east", "eu"}}
+	var answers []Answer
+	for _, region := range roster.Regions {
+		roster.Nodes = append(roster.Nodes, Member{Name: region + "-0", Region: region, Addr: region + "-0:7100"})
+		answers = append(answers, Answer{Status: Node{Waiting: []Wait{{For: rebooted}}}})
+	}
+	text := strings.Join(Summarize(roster, answers).advice(nil), "\n")
+	if !strings.Contains(text, "homestead vouch --addr") || !strings.Contains(text, "homestead declare-lost asia --addr") {
+		t.Error(text)
+	}
+}
+
 func TestOtherTroublesNeverHideTheWayThatLosesNothing(t *testing.T) {
 	for wait, harmless := range map[string]string{
 		Unfounded: "start them on their own folders",
