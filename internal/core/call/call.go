@@ -127,6 +127,8 @@ type Result struct {
 	Age time.Duration
 	// Strain is the highest of the processes that took the call to its cell and back.
 	Strain Strain
+	// Branch is that of the shard, as the cell that answered knew it.
+	Branch lane.Branch
 }
 
 // Strain says how short of processors a process is, from zero to MaxStrain. Sockets let in fewer calls as it rises.

@@ -44,6 +44,8 @@ type Lookup struct {
 	// missing, and lasts until its Lookups are next used.
 	Ready  bool
 	Stored []byte
+	// Branch is Result's.
+	Branch lane.Branch
 }
 
 // A SlotSet is small, and so may have some slots that were never added.

@@ -81,7 +81,7 @@ func (f *Finder) Find(lookups *call.Lookups) {
 		if l.Ready = err == nil && header.Fence == 0 && !s.fenced.Has(header.Lane.Native()) && s.serves(header.Lane, l.Cursors); !l.Ready {
 			continue
 		}
-		if l.Stored = g.Value; l.Stored != nil && !l.NoMove {
+		if l.Stored, l.Branch = g.Value, s.ancestry.Branch(); l.Stored != nil && !l.NoMove {
 			s.noteRead(s.basis, &header, l.Partition, l.hash, s.at)
 		}
 	}

@@ -1,6 +1,10 @@
 package lane
 
-import "github.com/homestead-db/homestead/internal/base/wire"
+import (
+	"math"
+
+	"github.com/homestead-db/homestead/internal/base/wire"
+)
 
 // An order that gives up data may roll back what a session has seen. Its token cannot always show that, as it names only
 // the shards that were used lately. But it says when the session began, and a cell knows when the last such order was
@@ -20,6 +24,17 @@ func (r *Rollback) Code(c *wire.Codec) { wire.Int(c, &r.At) }
 
 // RolledBack returns the date of the last Rollback that has been applied.
 func (s *State) RolledBack() Date { return s.rollback }
+
+// A Branch tells a shard's history since its last Rollback from earlier ones, but for one chance in 65,535. Zero is unknown.
+type Branch uint16
+
+// Branch returns the one that has been applied.
+func (a *Ancestry) Branch() Branch {
+	if a.rollback == 0 {
+		return 1
+	}
+	return Branch(2 + a.rollback%(math.MaxUint16-1))
+}
 
 // dateRollback is for a recovery that is about to adopt the best logs. It reports false while it needs the date, and cannot tell.
 func (e *Replicator) dateRollback() bool {

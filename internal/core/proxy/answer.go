@@ -68,6 +68,7 @@ func (a *Answerer) run(reads []Read, resp3 bool, data call.Reader, now func() ti
 		out, answered := a.replies, false
 		if l.Ready && !void.Has(l.Slot) {
 			a.lookups.Env.Seed++
+			r.Branch = l.Branch
 			out, answered = a.runner.RunPlain(a.specs[i], r.Words, l.Stored, &a.lookups.Env, resp3, out)
 		}
 		if !answered {
@@ -93,7 +94,7 @@ func (a *Answerer) tryRead(r *Read, l *call.Lookup, resp3 bool, data call.Reader
 		c.After, c.Session = r.Session.Positions, r.Session
 	}
 	answered = data.TryRead(c) && c.Outcome == call.Answered
-	replies, r.Seen = c.Reply, c.Cursor()
+	replies, r.Seen, r.Branch = c.Reply, c.Cursor(), c.Branch
 	*c = call.Call{}
 	return replies, answered
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/core/call"
+	"github.com/homestead-db/homestead/internal/core/lane"
 )
 
 // MaxReads fit in a message, with up to MaxWords each.
@@ -31,6 +32,8 @@ type Read struct {
 	Words [][]byte
 	// Reply is empty if it has to be made as a call. That may show something newer than the later replies for its slot.
 	Reply []byte
+	// Branch is call.Result's.
+	Branch lane.Branch
 	// NoMove is call.Request's. InSession says that the cursors count.
 	NoMove, InSession bool
 	call.Cursors
@@ -61,6 +64,9 @@ func (r *Read) codeAnswer(c *wire.Codec) {
 	if c.Bool(&r.InSession); r.InSession {
 		r.Seen.Code(c)
 	}
+	if c.Since(7) {
+		wire.Int(c, &r.Branch)
+	}
 }
 
 var decoded = sync.Pool{New: func() any { return new(Reads) }}
@@ -73,7 +79,7 @@ func (m *Reads) Release() {
 	for i := range m.All {
 		r := &m.All[i]
 		clear(r.Words)
-		r.Words, r.Reply = r.Words[:0], nil
+		r.Words, r.Reply, r.Branch = r.Words[:0], nil, 0
 	}
 	*m = Reads{All: m.All[:0]}
 	decoded.Put(m)

@@ -66,7 +66,7 @@ func (s *Sender) Receive(from topology.NodeID, m *Reads) {
 	b := q.batch
 	for i := range m.All {
 		r, answer := &b.All[i], &m.All[i]
-		if r.Reply = answer.Reply; r.InSession {
+		if r.Reply, r.Branch = answer.Reply, answer.Branch; r.InSession {
 			r.Seen = answer.Seen
 		}
 	}

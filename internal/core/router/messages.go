@@ -113,6 +113,9 @@ func (m *Outcome) Code(c *wire.Codec) {
 	} else if c.Decoding() {
 		m.Result.Strain = call.MaxStrain / 2 // as it is not known
 	}
+	if c.Since(7) {
+		wire.Int(c, &m.Result.Branch)
+	}
 	c.Require(m.Rest >= 0 && m.Rest <= 2*command.MaxReplyBytes)
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/homestead-db/homestead/internal/base/partition"
 	"github.com/homestead-db/homestead/internal/core/call"
+	"github.com/homestead-db/homestead/internal/core/lane"
 	"github.com/homestead-db/homestead/internal/core/proxy"
 	"github.com/homestead-db/homestead/internal/redis/access"
 	"github.com/homestead-db/homestead/internal/redis/command"
@@ -184,10 +185,14 @@ func (c *conn) readPlain(r *request) bool {
 func (c *conn) appendPlain(out []byte, r *request) (_ []byte, answered bool) {
 	b, cursors := c.work.batch, r.key.Cursors
 	var reply []byte
+	var branch lane.Branch
 	if r.asked != nil {
-		reply, cursors = r.asked.All[r.index].Reply, &r.asked.All[r.index].Cursors
+		read := &r.asked.All[r.index]
+		reply, cursors, branch = read.Reply, &read.Cursors, read.Branch
+	} else {
+		branch = b.lookups.Keys[r.index].Branch
 	}
-	if answered = len(reply) > 0; !answered && (r.asked != nil || !b.lookups.Keys[r.index].Ready) {
+	if answered = len(reply) > 0; !answered && (r.asked != nil || !b.lookups.Keys[r.index].Ready) || !c.staysOn(r.key.Slot, branch) {
 		return out, false
 	}
 	if r.session != nil {

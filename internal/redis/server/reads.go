@@ -24,6 +24,8 @@ func (c *conn) tryRead(s shape) bool {
 		return k.Expensive && !c.backlog.stale(c.now) && c.tryExpensiveRead(s)
 	case c.server.budget.Refuses(len(k.Reply) - start):
 		k.Result = c.server.overBudget()
+	case plain && !c.staysOn(s.slot, k.Branch):
+		k.Reply = k.Reply[start:]
 	case plain:
 		w.out = k.Reply
 		return true

@@ -1,0 +1,38 @@
+package server
+
+import (
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/core/call"
+	"github.com/homestead-db/homestead/internal/core/lane"
+	"github.com/homestead-db/homestead/internal/redis/resp"
+)
+
+// A connection is a session without a token, and may outlast an order that gives up what it has seen. Its next read
+// of such a shard says so, and a new session begins. To close it instead would have clients send their writes again.
+
+const sessionEnded = "BADTOKEN an operator has given up data that this connection may have seen, so it now begins a new session"
+
+// staysOn takes the branch of an answer for some slot, and reports whether the connection's earlier ones were of the same.
+func (c *conn) staysOn(slot topology.Slot, branch lane.Branch) bool {
+	if branch == 0 {
+		return true
+	}
+	q, cluster := &c.queue, c.server.options.Cluster
+	if q.branches == nil {
+		q.branches = make([]lane.Branch, cluster.Shards)
+	}
+	seen := &q.branches[cluster.ShardOf(slot)]
+	if *seen == 0 {
+		*seen = branch
+	}
+	return *seen == branch
+}
+
+// withinSession returns a result, or what takes its place if it could take the connection backward.
+func (c *conn) withinSession(s shape, result *call.Result) *call.Result {
+	if c.staysOn(s.slot, result.Branch) || !s.sessionRead {
+		return result
+	}
+	clear(c.queue.branches)
+	return &call.Result{Reply: resp.AppendError(nil, sessionEnded)}
+}
