@@ -19,6 +19,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/homestead-db/homestead/internal/node/config"
+	"github.com/homestead-db/homestead/internal/node/status"
 	"github.com/homestead-db/homestead/internal/transfer/ingest"
 	"github.com/homestead-db/homestead/internal/transfer/load"
 )
@@ -106,7 +107,20 @@ func (f *importFlags) run(cmd *cobra.Command) (err error) {
 	if f.Out = cmd.ErrOrStderr(); f.follow {
 		f.CutOver = awaitCutOver(cmd)
 	}
+	f.WaitingSends = waitingSends
 	return ingest.Run(ctx, f.Options)
+}
+
+func waitingSends(ctx context.Context, source *load.Server) (waiting int, _ error) {
+	roster, err := askRoster(ctx, source.Options)
+	if err != nil {
+		return 0, err
+	}
+	nodes, errs := askEach[status.Node](ctx, source.Options, roster.Addrs(), "STATUS")
+	for i := range nodes {
+		waiting += nodes[i].Events.Waiting
+	}
+	return waiting, cmp.Or(errs...)
 }
 
 func (f *importFlags) openSource(ctx context.Context) (closeSource func() error, err error) {

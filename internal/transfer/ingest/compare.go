@@ -39,8 +39,10 @@ func (c *comparison) count(items ...*load.Item) {
 
 // compare succeeds after a walk that had nothing to mend, and that met as many keys as the source says it has.
 func (p *pass) compare(catchUp func() ([]*load.Part, error)) error {
-	if s := p.source.server(); s != nil && s.IsHomestead() { // whose SCAN and count may be that old
-		if err := load.Pause(p.crew.ctx, stalenessBound); err != nil {
+	if s := p.source.server(); s != nil && s.IsHomestead() {
+		if err := p.awaitSends(p.crew.ctx, s); err != nil {
+			return err
+		} else if err := load.Pause(p.crew.ctx, stalenessBound); err != nil { // as its SCAN and count may be that old
 			return err
 		}
 	}

@@ -36,6 +36,8 @@ type Options struct {
 	Skip bool
 	// CheckOnly has it stop once it has listed those.
 	CheckOnly bool
+	// WaitingSends counts those of a Homestead that is the source. With an error, there may be more.
+	WaitingSends func(context.Context, *load.Server) (int, error)
 	// CutOver, unless nil, has it follow the source's changes. It is called once the first copy is
 	// finished, and returns a channel that is closed when the operator asks for the cut-over.
 	CutOver func() <-chan struct{}

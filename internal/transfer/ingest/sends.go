@@ -1,0 +1,37 @@
+package ingest
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/homestead-db/homestead/internal/transfer/load"
+)
+
+// awaitSends returns once a Homestead has delivered its sends. One that waits is in no key, though the write that paid for it is.
+func (j *job) awaitSends(ctx context.Context, source *load.Server) error {
+	const patience = 2 * time.Minute
+	const looks = 3 // as a new relay has yet to find its sends, and one send may make another
+	for began, said, quiet := time.Now(), false, 0; ; {
+		waiting, err := j.WaitingSends(ctx, source)
+		if quiet++; waiting > 0 {
+			quiet = 0
+		}
+		switch {
+		case quiet == looks:
+			if err != nil {
+				say(j.Out, "Sends that the source has yet to deliver are not imported, and it could not be asked for all of them: %v", err)
+			}
+			return nil
+		case waiting == 0:
+		case time.Since(began) > patience:
+			return fmt.Errorf("the source has yet to deliver %d of its sends, which the cluster would lack: see its `homestead status`", waiting)
+		case !said:
+			say(j.Out, "Waiting for the source to deliver %d of its sends.", waiting)
+			said = true
+		}
+		if err := load.Pause(ctx, time.Second); err != nil {
+			return err
+		}
+	}
+}
