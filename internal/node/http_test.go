@@ -3,6 +3,8 @@ package node
 import (
 	"net/http"
 	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"testing"
 )
 
@@ -17,5 +19,14 @@ func TestProfilesAreServedOnlyOverLoopback(t *testing.T) {
 		if handler(reply, request); reply.Code != want {
 			t.Errorf("a request from %q got status %d, want %d", from, reply.Code, want)
 		}
+	}
+}
+
+func TestProfilesAreNotServedThroughALocalProxy(t *testing.T) {
+	node := httptest.NewServer(loopbackOnly(func(http.ResponseWriter, *http.Request) {}))
+	defer node.Close()
+	reply, proxy := httptest.NewRecorder(), httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: node.Listener.Addr().String()})
+	if proxy.ServeHTTP(reply, httptest.NewRequest(http.MethodGet, "/debug/pprof/", nil)); reply.Code != http.StatusForbidden {
+		t.Errorf("got status %d", reply.Code)
 	}
 }
