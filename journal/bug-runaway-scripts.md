@@ -51,7 +51,7 @@ Reads are now close to unharmed. The slowest writes still take up to 2.6 times a
 
 `BenchmarkRunaways` has six connections repeat one endless script, beside 96 that read and write, on eight cores. Each run that allocates set off two collections, whose pauses reached 11 ms. So a script that meets a limit twice within 8 s now gets no long time or large heap for 4 s. Its short calls go on. A longer rest for the large heap itself would also refuse every other script that needs it.
 
-At first the rest held everywhere. So one user whose data made a shared script overrun kept every other user's long runs of it refused. Two overruns in one partition now rest only that one. Two such users can still rest it for all. The table is from before that change.
+At first the rest held everywhere. So one user whose data made a shared script overrun kept every other user's long runs of it refused. Two overruns in one partition now rest only that one. So do overruns in two, if the script has ever finished on that node: `TestTwoUsersOverrunsRestNobodyElseIfTheScriptCanFinish`. The table is from before that change.
 
 | Neighbours' p99 of reads and writes, ms | Before | After |
 |---|--:|--:|
@@ -61,4 +61,4 @@ At first the rest held everywhere. So one user whose data made a shared script o
 | Tables | 4.0, 69.8 | 2.0, 66.8 |
 | A string | 9.5, 92.8 | 1.5, 66.4 |
 
-Each is one run, of 5,700 or 9,000 samples. A client that varies its script's text gets the first column.
+Each is one run, of 5,700 or 9,000 samples. A client that varies its script's text gets the first column, which `TestARunawayRestsWhateverItsText` shows. Resting the partition instead would also refuse the scripts that clear its backlog, and a client can vary that too.

@@ -7,9 +7,12 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	lua "github.com/mmcdole/lunar"
+
+	"github.com/homestead-db/homestead/internal/lab/knownbug"
 )
 
 // Each of these runs a costly step thousands of times, and tries to have every check jumped over.
@@ -169,6 +172,19 @@ func TestOnePartitionsRunawaysRestNoOtherPartition(t *testing.T) {
 	}
 }
 
+func TestTwoUsersOverrunsRestNobodyElseIfTheScriptCanFinish(t *testing.T) {
+	s, q := must(compile("return 1")), make(quota, 9)
+	check(s.Run(Call{Time: time.Hour}, func(*Reply) {}))
+	for _, name := range []string{"p", "q"} {
+		_ = s.unlessBusy(Call{Partition: []byte(name)}, func() error { return ErrTime })
+	}
+	for name, want := range map[string]bool{"p": false, "q": false, "other": true} {
+		if s.take(q, Call{Partition: []byte(name)}) != want {
+			t.Errorf("that %s gets a turn is not %v", name, want)
+		}
+	}
+}
+
 // Each call would take minutes if nothing stopped it.
 func TestNoLibraryCallOutrunsTheLimit(t *testing.T) {
 	const many = "local s, t = ('0'):rep(2^23), {} for i = 1, 7900 do t[i] = s end "
@@ -226,4 +242,35 @@ func TestAJoinNeverTakesMoreThanTheBudgetWasCharged(t *testing.T) {
 	if got, err := runAs(sound, Call{Host: echoHost{}, Time: time.Hour}); err != nil || !strings.Contains(got, "5242880/10485761true") {
 		t.Errorf("a join within the budget gave %q and %v", got, err)
 	}
+}
+
+func TestARunawayRestsWhateverItsText(t *testing.T) {
+	call := Call{Partition: []byte("varied")}
+	for _, source := range []string{"return 1", "return 2"} {
+		_ = must(compile(source)).unlessBusy(call, func() error { return ErrTime })
+	}
+	knownbug.Expect(t, "runaway-scripts", func(t testing.TB) {
+		if must(compile("return 3")).take(make(quota, 1), call) {
+			t.Error("the third gets its turn at once")
+		}
+	})
+}
+
+// A descheduledHost stands for a machine that gives the script no processor for a while.
+type descheduledHost struct{ echoHost }
+
+func (descheduledHost) Call([][]byte, bool) ([]byte, bool) {
+	time.Sleep(MaxTime / 2)
+	return []byte(":1\r\n"), true
+}
+
+func TestWaitingForAProcessorTakesNoneOfAScriptsTime(t *testing.T) {
+	s := must(compile("for i = 1, 3 do redis.call('ping') end"))
+	var err error
+	synctest.Test(t, func(*testing.T) { _, err = newMachine(smallHeapBytes).run(s, Call{Host: descheduledHost{}}) })
+	knownbug.Expect(t, "bullmq-never-finishes-a-job", func(t testing.TB) {
+		if err != nil {
+			t.Error(err)
+		}
+	})
 }

@@ -68,8 +68,11 @@ func (s *Script) unlessBusy(call Call, run func() error) error {
 
 // overruns are the last two times that a script met a limit. A client with a bug sends it again and again,
 // and each run holds a core, or sets off the collector. So after two close together it gets no quota for a while.
-// If both were in one partition, that one's data may be the cause, and the others go on.
-type overruns struct{ last atomic.Pointer[[2]overrun] }
+// If both were in one partition, or the script has ever finished, the data may be the cause, and other partitions go on.
+type overruns struct {
+	last     atomic.Pointer[[2]overrun]
+	finished atomic.Bool
+}
 
 type overrun struct {
 	at        time.Time
@@ -88,6 +91,9 @@ func (r *overruns) note(partition []byte) {
 
 func (r *overruns) resting(partition []byte) bool {
 	last := r.last.Load()
-	return last != nil && time.Since(last[0].at) < runawayRest && last[0].at.Sub(last[1].at) < 2*runawayRest &&
-		(last[0].partition != last[1].partition || last[0].partition == maphash.Bytes(seed, partition))
+	if last == nil || time.Since(last[0].at) >= runawayRest || last[0].at.Sub(last[1].at) >= 2*runawayRest {
+		return false
+	}
+	own := maphash.Bytes(seed, partition)
+	return own == last[0].partition || own == last[1].partition || last[0].partition != last[1].partition && !r.finished.Load()
 }

@@ -99,7 +99,9 @@ func (s *Script) runSmall(call Call, use func(*Reply)) error {
 	m := machines.Get().(*machine)
 	took, err := m.run(s, call)
 	if err == nil {
-		use(&m.reply)
+		if use(&m.reply); !s.overruns.finished.Load() {
+			s.overruns.finished.Store(true)
+		}
 	}
 	// A long run may have left a large heap. Any leaves a little that only Go's collector frees.
 	const maxRuns, maxCodeBytes, maxTime = 20_000, smallHeapBytes / 2, 4 * briefTime
