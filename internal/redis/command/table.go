@@ -225,7 +225,7 @@ var table = []struct {
 		{"xpending", -3, Format6 | ReadOnly, oneKey, xpending, "key group [[IDLE milliseconds] start end count [consumer]]", "Describes pending entries."},
 		{"xclaim", -6, Format6 | Write | Returns, oneKey, xclaim, "key group consumer min-idle-time id [id ...] [IDLE milliseconds] [TIME unix-milliseconds] [RETRYCOUNT count] [FORCE] [JUSTID] [LASTID id]", "Gives pending entries to another consumer."},
 		{"xautoclaim", -6, Format6 | Write | Returns, oneKey, xautoclaim, "key group consumer min-idle-time start [COUNT count] [JUSTID]", "Finds idle pending entries, and claims them."},
-		{"xgroup", -2, Format6 | Write, secondWord, xgroup, "CREATE|SETID|DESTROY|CREATECONSUMER|DELCONSUMER key group [id|$|consumer] [MKSTREAM] [ENTRIESREAD count]", "Manages consumer groups."},
+		{"xgroup", -2, Format6 | Write, secondWord, xgroup, "CREATE|SETID|DESTROY|CREATECONSUMER|DELCONSUMER key group [id|$|consumer] [MKSTREAM] [RESUME] [ENTRIESREAD count]", "Manages consumer groups."},
 		{"xinfo", -2, Format6 | ReadOnly, secondWord, xinfo, "STREAM|GROUPS|CONSUMERS key [group] [FULL [COUNT count]]", "Describes a stream, its groups or a group's consumers."},
 	}},
 	{"scripting", []row{
@@ -267,7 +267,7 @@ var table = []struct {
 
 // unsupportedTable lists the Valkey commands that Homestead lacks.
 var unsupportedTable = []struct{ what, names string }{
-	{"Functions", "fcall fcall_ro function"},
+	{"Functions, apart from [Homestead's own](clients.md#settings-for-each-client)", "fcall fcall_ro function"},
 	{"Waiting for replicas", "wait waitaof"},
 	{"Publish and subscribe", "psubscribe publish pubsub punsubscribe spublish ssubscribe subscribe sunsubscribe unsubscribe"},
 	{"Bitmaps and HyperLogLog", "bitcount bitfield bitfield_ro bitop bitpos getbit setbit pfadd pfcount pfdebug pfmerge pfselftest"},
