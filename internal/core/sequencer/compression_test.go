@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/homestead-db/homestead/internal/base/wire"
+	"github.com/homestead-db/homestead/internal/lab/knownbug"
 )
 
 func repetitive(size int) (text []byte) {
@@ -59,4 +60,15 @@ func TestMalformedCompressedEffectsAreRefused(t *testing.T) {
 	if effects := ExpandEffects(nil, binary.AppendUvarint(nil, 1<<31)); cap(effects) > 0 {
 		t.Error("memory was taken for a length that nothing bears out")
 	}
+}
+
+func TestAnEntrysSizeTellsNoWriterOfAnothersValue(t *testing.T) {
+	sizeWith := func(guess string) int {
+		return len(wire.Newest.Append(nil, &Payload{Effects: append(repetitive(5000), "ann's card 4929173650281947, a guess "+guess...)}))
+	}
+	knownbug.Expect(t, "limits-of-trust", func(t testing.TB) {
+		if right, wrong := sizeWith("4929173650281947 and some more text"), sizeWith("8301562749035816 and some more text"); right < wrong {
+			t.Errorf("a right guess makes %d bytes, and a wrong one %d", right, wrong)
+		}
+	})
 }
