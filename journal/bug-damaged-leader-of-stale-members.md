@@ -16,6 +16,20 @@ The member with the best log has a flipped bit, and both others are behind that 
 
 **Rejected.** Counting the member as forgotten, and no more: old disks that nothing shows to be old would then lose a write that it has. Counting it so as well: beside a stale member on an old disk and an emptied region, the shard waited for folders. Having the stale member with less data take a forfeit: one more lost disk would leave the region none.
 
-**Left.** The shard still waits while another region is in doubt, if the member has an entry that no region does, or a load that it has yet to apply, or if two cells are in this state at once. Such an entry may be a confirmed write's last copy. Status then names the member, or says to empty a stale one.
+## Where standing aside did not help
 
-**Also left: a second damaged member.** Two random runs stalled with no other cause. The leader stands aside, but the better of the two other logs is damaged too, and the third member is too far behind to follow it. So the pair is in the state that the leader was, and one member cannot form a cell. A fix would have the third give way to a copy from another region, without a quorum to commit that. Status says to empty a stale member. `TestTwoDamagedMembersHoldUpNoStaleOne` is expected to fail. A third run was the case above: a leader with more than any region, while others were in doubt.
+About one random run in a thousand that changes regions still stalled, such as seed 9100152 at d733b12f. Either the leader had an entry that no region did, while another region was in doubt. Or the better of the two other logs was damaged too, and the third member too far behind to follow it.
+
+**Fix.** A leader that has stood aside in vain, or cannot as a member is silent, is rebuilt from another region's leader, with no commit (`receiver/remote.go`). It then rebuilds its members as any sound leader does. It keeps its promises and its unconfirmed entries, and no member gives anything up until it has a sound copy.
+
+- Its new checkpoint has a point of its own term that is in no log. So it is just as if it had appended a load, presumed that, and trimmed its log, which it could always do. In doubt it stakes a claim, as for any load.
+- Cells in doubt take nothing as final, so after a power cut no region may have applied as much in every lane. It then takes an older copy, and applies its own entries to it again.
+- It hears no other cell, and so could take a history that was given up. The source therefore sends a copy only while every third region heeds it, and the leader compares their lineages, rollbacks and logs.
+
+**Cost.** No message or format is new, and v0.7.0 simply refuses to be the source. The copy crosses between regions once. A third member that was only silent is rebuilt too.
+
+**Tests.** `TestTwoDamagedMembersHoldUpNoStaleOne`, and those in `sim/remote_rebuild_test.go` and `lane/remote_test.go`.
+
+**Rejected.** A copy that is nowhere ahead of the leader's log would need no new point and no check of lineages, but under load no region has one. A stale member that votes on a forfeit, and keeps its old checkpoint, would forget what it had acknowledged at each restart.
+
+**What cannot be done.** If the damaged leader has applied writes that no region has, and that have left its log, no sound copy has them. The shard waits, as the first promise says: `TestRecoveryWaitsForAMemberThatStandsAsideWithMoreThanTheOthers`.

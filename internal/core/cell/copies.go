@@ -28,6 +28,10 @@ func (r replica) Decode(data []byte) *receiver.Checkpoint {
 	return cp
 }
 
+func (r replica) ReadBack(sources []lane.Source, maxBytes int, done func(lane.Archive)) {
+	r.readBack(sources, maxBytes, done)
+}
+
 func (r replica) Install(cp *receiver.Checkpoint, done func()) {
 	r.damage.foundAt = 0
 	r.save(cp, func() {

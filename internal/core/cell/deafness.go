@@ -18,6 +18,7 @@ func (c *Cell) receiveLetter(from topology.NodeID, m *relay.Envelope) {
 	switch l, leader := c.leader, c.group.Leader(); {
 	case int(m.From) >= len(c.cluster.Regions):
 	case l == nil:
+		c.receiver.Hear(m.From, m.Leader)
 		if !c.passOn(from, m) && beacon && from == m.Leader && m.To == c.self.Region && leader != 0 && leader != c.self.ID {
 			c.env.Send(leader, m)
 		}

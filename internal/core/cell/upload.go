@@ -19,6 +19,12 @@ import (
 // serveMember answers a replica that rebuilds.
 func (c *Cell) serveMember(id topology.NodeID, m *snapshot.Request) {
 	c.sender.Receive(m, func() *snapshot.Upload {
+		if node, known := c.env.Lookup(id); known && node.Region != c.self.Region {
+			if l := c.leader; l != nil && l.Leads() && l.replicator.MayRebuild(node.Region) {
+				return c.uploadTo(node.Region, m, c.lanes.SummaryWithLineages())
+			}
+			return nil
+		}
 		if !c.group.MayCopyTo(id) || c.unsound() && !c.unrelieved() {
 			return nil
 		}
@@ -30,28 +36,32 @@ func (c *Cell) serveMember(id topology.NodeID, m *snapshot.Request) {
 // serveRegion answers a cell that loads.
 func (c *Cell) serveRegion(region topology.Region, m *snapshot.Request) {
 	c.sender.Receive(m, func() *snapshot.Upload {
-		merging := m.Merging != lane.Vector{}
-		if !c.lanes.Meets(m.Needs) || c.unsound() || c.dispute.Open() {
-			return nil
-		}
-		reached, data := c.lanes.Applied(), c.store().Snapshot()
-		var source snapshot.Source = data
-		if merging {
-			source = snapshot.Ahead(data, c.cluster, reached, m.Merging)
-		}
-		return c.upload(source, c.receiver.Checkpoint(c.lanes.Summary()), func() group.Index {
-			if c.leader != nil {
-				reached.Merge(new(c.leader.replicator.FinalIn(region)))
-			}
-			if first, found := c.lanes.SourceAfter(reached); found {
-				return group.Index(first) - 1
-			}
-			return c.group.Checkpoint().Applied.Index
-		})
+		return c.uploadTo(region, m, c.lanes.Summary())
 	}, func(chunk *snapshot.Chunk) {
 		if c.leader != nil {
 			c.leader.SendBulk(region, chunk)
 		}
+	})
+}
+
+func (c *Cell) uploadTo(region topology.Region, m *snapshot.Request, summary *lane.State) *snapshot.Upload {
+	merging := m.Merging != lane.Vector{}
+	if !c.lanes.Meets(m.Needs) || c.unsound() || c.dispute.Open() {
+		return nil
+	}
+	reached, data := c.lanes.Applied(), c.store().Snapshot()
+	var source snapshot.Source = data
+	if merging {
+		source = snapshot.Ahead(data, c.cluster, reached, m.Merging)
+	}
+	return c.upload(source, c.receiver.Checkpoint(summary), func() group.Index {
+		if c.leader != nil {
+			reached.Merge(new(c.leader.replicator.FinalIn(region)))
+		}
+		if first, found := c.lanes.SourceAfter(reached); found {
+			return group.Index(first) - 1
+		}
+		return c.group.Checkpoint().Applied.Index
 	})
 }
 

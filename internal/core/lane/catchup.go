@@ -276,22 +276,26 @@ func (e *Replicator) answerFetch(t *track, p *peer, m *Fetch, archive Archive) {
 // read returns a batch of the entries after prev, up to end, maxBytes or the
 // first that is neither in memory nor in the archive.
 func (e *Replicator) read(t *track, prev, end Position, maxBytes int, archive Archive) *Batch {
-	b := &Batch{Lane: t.id, Prev: t.log.PointAt(prev), Final: t.log.Final, Promised: t.log.Promised}
+	entries := t.log.read(t.id, prev, end, maxBytes, archive)
+	return &Batch{Lane: t.id, Prev: t.log.PointAt(prev), Final: t.log.Final, Promised: t.log.Promised, Entries: entries}
+}
+
+func (l *Log) read(id ID, prev, end Position, maxBytes int, archive Archive) (entries []Entry) {
 	var archived []Entry
 	for position, bytes := prev+1, 0; position <= end && bytes < maxBytes; position++ {
-		entry := t.log.cached(position)
+		entry := l.cached(position)
 		if entry == nil {
-			if len(archived) == 0 || archived[0].Point != t.log.PointAt(position) {
-				archived = t.log.unarchive(t.id, position, archive)
+			if len(archived) == 0 || archived[0].Point != l.PointAt(position) {
+				archived = l.unarchive(id, position, archive)
 			}
 			if len(archived) == 0 {
 				break
 			}
 			entry, archived = &archived[0], archived[1:]
 		}
-		b.Entries, bytes = append(b.Entries, *entry), bytes+entry.weight()
+		entries, bytes = append(entries, *entry), bytes+entry.weight()
 	}
-	return b
+	return entries
 }
 
 // unarchive finds the entry at a position, along with any that followed it in its

@@ -87,7 +87,7 @@ func (s *State) FallsShortOf(m LoadedEnds) bool { return s.heeds(m) && m.exceeds
 // Stake adds a claim to the summary that ends a load, if the cell is in doubt.
 func (e *Replicator) Stake(summary *State) {
 	if e.InDoubt() {
-		summary.claim = LoadedEnds{Lineage: e.lineage(), Ends: make([]Point, len(e.lanes))}
+		e.state.Stake(summary, e.env.Generation())
 	}
 }
 

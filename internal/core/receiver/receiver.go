@@ -6,6 +6,7 @@
 // for that waits (room.go). Every copy comes by a transfer (transfer.go), from one of two places:
 //
 //   - A rebuild brings one replica its leader's data (rebuild.go). Its files outlast it (inbox.go).
+//     A leader that no member can follow takes another region's (remote.go).
 //   - A load brings a whole cell another region's, through the cell's log (load.go, merge.go).
 //
 // Each runs one transfer of the whole shard. Neither the stage nor the switch depends on that, so
@@ -61,6 +62,8 @@ type Replica interface {
 	// Decode returns the checkpoint that came with a copy. Encode makes one of some lanes.
 	Decode(data []byte) *Checkpoint
 	Encode(lanes *lane.State) []byte
+	// ReadBack reads entries of the cell's log in the background.
+	ReadBack(sources []lane.Source, maxBytes int, done func(lane.Archive))
 	// Adopt takes on lanes that do not continue the present ones.
 	Adopt(lanes *lane.State)
 	// Install saves a copy's checkpoint, and then calls done.
@@ -101,6 +104,7 @@ type Receiver struct {
 	refused  bool          // the last, before it had sent anything
 	rebuilds uint64
 	inbox    inbox
+	remote   remote
 	noRoom   backoff
 	// overflowed says that a rebuild has lacked room, and none has ended since.
 	overflowed bool

@@ -95,7 +95,7 @@ func TestRecoveryWaitsForAMemberThatStandsAsideWithMoreThanTheOthers(t *testing.
 // The leader stands aside, but the member with the next best log is damaged too, and the third is behind both.
 func TestTwoDamagedMembersHoldUpNoStaleOne(t *testing.T) {
 	t.Parallel()
-	playBug(t, "damaged-leader-of-stale-members", crampedLayout(), "no progress", func(w *world) {
+	playOn(t, crampedLayout(), scriptSeeds, func(w *world) {
 		w.unattended = true
 		nodes := w.nodesIn(usEast)
 		w.stock(usWest, usWest, "old", 50, 200, 10*millisecond)
