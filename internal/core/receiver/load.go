@@ -42,7 +42,6 @@ type RegionCopy struct {
 	receiver   *Receiver
 	leader     Leader
 	replicator *lane.Replicator
-	since      time.Duration // the replica has led
 	attempt
 }
 
@@ -67,7 +66,7 @@ type attempt struct {
 // Lead returns the side that a replica has in loads for as long as it leads.
 func (r *Receiver) Lead(leader Leader, replicator *lane.Replicator) *RegionCopy {
 	r.DropRebuild()
-	return &RegionCopy{receiver: r, leader: leader, replicator: replicator, since: r.env.Now()}
+	return &RegionCopy{receiver: r, leader: leader, replicator: replicator}
 }
 
 // End follows the replica's loss of the lead. The source keeps its snapshot for the next leader.
@@ -231,7 +230,7 @@ func (l *RegionCopy) choose(now time.Duration) {
 		l.propose(&Thaw{})
 		return
 	}
-	if now < l.beginAt || r.noRoom.holds(l.leader.Shortage(), now) || aside && !gone && now < l.since+firstBackoff || !l.mayStage(now) {
+	if now < l.beginAt || r.noRoom.holds(l.leader.Shortage(), now) || aside && !gone && now < r.thawedAt+firstBackoff || !l.mayStage(now) {
 		l.strandedAt = 0
 		return
 	}

@@ -106,6 +106,8 @@ type Receiver struct {
 	inbox    inbox
 	remote   remote
 	noRoom   backoff
+	// thawedAt is when the cell was last seen not to be frozen, or else when the replica started.
+	thawedAt time.Duration
 	// overflowed says that a rebuild has lacked room, and none has ended since.
 	overflowed bool
 	// shunTime doubles with each load that fails a damaged replica.
@@ -127,6 +129,9 @@ func (r *Receiver) Tick(now time.Duration) {
 	r.tickRebuild(now)
 	r.tickInbox(now)
 	r.vacateBay()
+	if !r.replica.Lanes().Loading || r.thawedAt == 0 {
+		r.thawedAt = now
+	}
 	if !r.replica.Unsound() {
 		r.shunTime = 0
 	}

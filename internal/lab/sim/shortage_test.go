@@ -142,3 +142,21 @@ func TestRebuildWaitsForRoom(t *testing.T) {
 		w.awaitReady(usEast)
 	})
 }
+
+func TestARegionThatSteppedAsideReturnsThoughItsLeadersKeepChanging(t *testing.T) {
+	t.Parallel()
+	playOn(t, referenceLayout(), 1, func(w *world) {
+		nodes := w.nodesIn(euWest)
+		makeRoom := w.fillDisks(headroom.Overdrawn, nodes...)
+		w.until("it to step aside", func() bool { return w.coverage[steppedAside] > 0 })
+		makeRoom()
+		w.fillDisks(headroom.Full, nodes...)
+		for i := 0; i < 6 && w.coverage[loaded] == 0; i++ {
+			w.run(5 * second)
+			resume := w.pause(w.leader(euWest))
+			w.run(2 * second)
+			resume()
+		}
+		w.expectSeen(loaded)
+	})
+}
