@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/base/wire"
 )
 
 func TestAnotherLeaderPlansWhileTheRecordsCellLacksAQuorum(t *testing.T) {
@@ -40,5 +41,28 @@ func TestARestartOnANewFileKeepsTheOldAddresses(t *testing.T) {
 	d := New(config)
 	if listed, _ := d.Lookup(2); listed.PeerAddr != "new:1" || d.Announced(2) != "old:1" {
 		t.Errorf("it has %q and %q", listed.PeerAddr, d.Announced(2))
+	}
+}
+
+// Until then it would hold up every order that needs all nodes.
+func TestAStoppedStandbyIsSoonUnlisted(t *testing.T) {
+	c := newCrowd(t, 3)
+	manager, standby := c.members[0], c.start(topology.Node{ID: 7, Name: "7"}, false)
+	manager.LostAfter = time.Minute
+	next := manager.local().clone()
+	next.Version++
+	if err := next.register(standby.Self, wire.Newest); err != nil {
+		t.Fatal(err)
+	}
+	manager.adopt(next)
+	standby.dead, c.members[2].dead = true, true
+	for range 6 * time.Second / tick {
+		manager.Claim(c.cluster.ShardOf(recordSlot), next.Cells[0].Settled, 0)
+		manager.amendments = nil // there is no store to answer them
+		c.run(tick)
+	}
+	seen, next := manager.survey(c.now), next.clone()
+	if next.replan(seen); next.node(7) != nil || seen.lost[3] {
+		t.Errorf("it lists %v, and has lost %v", next.Nodes, seen.lost)
 	}
 }
