@@ -37,7 +37,7 @@ func (n *node) finishUpgrade(ctx context.Context) ([]byte, error) {
 	for n.host.Format() < wire.Newest {
 		select {
 		case <-ctx.Done():
-			return nil, fmt.Errorf("the order is stored, and format %d begins once every region has taken it: see `homestead status`", wire.Newest)
+			return nil, fmt.Errorf("the order is stored, so no node can go back, and format %d begins once every region has taken it: see `homestead status`", wire.Newest)
 		case <-time.After(promiseInterval):
 		}
 	}
