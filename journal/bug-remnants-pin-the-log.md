@@ -17,6 +17,6 @@ In a region of five, a leader logs some entries alone, and the next one overwrit
 
 **Cost.** Remnants are written again each time that they fall behind `kept_log`, out of the same third of the log's bytes. A start may keep some entries twice, if what is left of an original spans several runs.
 
-**Still open.** Runs that damage has cut off are not carried while they wait to be mended. A replay must find those as they were, and not as remnants. That was not tried.
+**Runs that damage has cut off** go with the remnants, from format 7. Their first entry has a third class, by which a start that still lacks entries takes them up for mending again. A mend that is under way starts again once they have moved.
 
-**Tests.** `TestAnOverwrittenTailIsCarriedWithItsLog`, `TestCarriesAndCrashesChangeNeitherTheLogNorItsRemnants`, `TestAnOfferingFollowsItsRemnantsInTheirOrder` and `logs/overwritten_tail_pins_the_log.py`. `TestARunThatDamageHasCutOffIsCarried` is expected to fail.
+**Tests.** `TestAnOverwrittenTailIsCarriedWithItsLog`, `TestCarriesAndCrashesChangeNeitherTheLogNorItsRemnants`, `TestAnOfferingFollowsItsRemnantsInTheirOrder` and `logs/overwritten_tail_pins_the_log.py`, and for damage `TestARunThatDamageHasCutOffIsCarried`.

@@ -14,8 +14,8 @@ import (
 // therefore carries its log forward: it appends the same entries again, and once those are
 // durable uses them in place of the old.
 //
-// Its remnants are carried likewise, all together. They go as records of a class of their own,
-// or a replay would take them for the log's new tail.
+// Its remnants are carried likewise, all together, and with any runs that damage has cut off. They go
+// as records of classes of their own, or a replay would take them for the log's new tail.
 
 // pieceBytes of such a log are appended in one go.
 const pieceBytes = 64 << 20
@@ -23,13 +23,16 @@ const pieceBytes = 64 << 20
 // A carry is the progress of that. It holds for as long as its runs have the same entries.
 type carry struct {
 	remnants bool           // or else the log
+	strays   bool           // with the remnants
 	ends     []wal.Location // of each run
 	places   []wal.Location // that the entries have been given so far
 	busy     bool
 }
 
 func (c *carry) runs(l *Log) []run {
-	if c.remnants {
+	if c.strays {
+		return slices.Concat(l.remnants, l.strays)
+	} else if c.remnants {
 		return l.remnants
 	}
 	return []run{l.run}
@@ -61,27 +64,30 @@ func endsOf(runs []run) (ends []wal.Location) {
 	return ends
 }
 
-// carryDue reports whether anything before some segment is to be carried, and whether the oldest such is a remnant.
-func (g *Group) carryDue(before uint32) (due, remnants bool) {
+// carryDue reports whether anything before some segment is to be carried, and returns a carry for the oldest such.
+func (g *Group) carryDue(before uint32) (next carry, due bool) {
 	l := g.log
 	led := g.Leader() != 0 && !g.Provisional() && !g.stale
 	if (!led || l.endsInEcho()) && len(l.entries) > 0 && l.entries[0].at.Segment < before {
 		due, before = true, l.entries[0].at.Segment
 	}
-	remnants = slices.ContainsFunc(l.remnants, func(r run) bool { return r.entries[0].at.Segment < before })
-	return due || remnants, remnants
+	rest := carry{remnants: true, strays: len(l.strays) > 0 && g.format.Version() >= 7}
+	if slices.ContainsFunc(rest.runs(l), func(r run) bool { return r.entries[0].at.Segment < before }) {
+		return rest, true
+	}
+	return carry{}, due
 }
 
 // Carry appends the next piece of a stranded log, or of the remnants, that have an entry before some
 // segment, unless more than so many bytes of them are left. It returns how many the piece has.
 func (g *Group) Carry(before uint32, maxBytes int) (bytes int) {
 	l, c := g.log, &g.carry
-	due, remnants := g.carryDue(before)
+	next, due := g.carryDue(before)
 	if c.busy || !due || g.unsynced.Len() > 0 {
 		return 0
 	}
-	if c.remnants != remnants || !c.fits(l) {
-		*c = carry{remnants: remnants}
+	if c.remnants != next.remnants || c.strays != next.strays || !c.fits(l) {
+		*c = next
 		c.ends = endsOf(c.runs(l))
 	}
 	var links []link
@@ -114,10 +120,14 @@ func (g *Group) appendAgain(entries []raftpb.Entry) {
 		}
 		e := entries[0]
 		h := Header{Shard: l.shard, Point: pointOf(e), PrevTerm: r.pointAt(index - 1).Term, Type: e.Type, class: r.classAt(index)}
-		if c.remnants && index-1 == r.base.Index {
-			h.class = remnantStart
-		} else if c.remnants {
+		switch {
+		case !c.remnants:
+		case index-1 != r.base.Index:
 			h.class = remnantRest
+		case slices.ContainsFunc(l.strays, func(s run) bool { return s.entries[0].at == r.entries[0].at }):
+			h.class = strayStart
+		default:
+			h.class = remnantStart
 		}
 		c.places, entries = append(c.places, l.write(h, e.Data)), entries[1:]
 	}
@@ -154,23 +164,39 @@ func (g *Group) moveLog(old run, places []wal.Location) {
 }
 
 func (g *Group) moveRemnants(places []wal.Location) {
-	for _, r := range g.log.remnants {
+	for _, r := range g.carry.runs(g.log) {
 		g.offering.follow(r.entries, places)
 		for i := range r.entries {
 			r.entries[i].at = places[i]
 		}
 		places = places[len(r.entries):]
 	}
+	if m := g.mend; m != nil && len(m.links) > 0 && g.carry.strays {
+		g.startMend() // as it has the old places
+	}
 }
 
 // replayRemnant takes an entry of one that was carried.
 func (l *Log) replayRemnant(h Header, at wal.Location) {
 	prev := Point{Term: h.PrevTerm, Index: h.Point.Index - 1}
-	if h.class == remnantStart || l.found.carried == 0 || l.remnants[l.found.carried-1].last() != prev {
+	if h.class != remnantRest || l.found.carried == 0 || l.remnants[l.found.carried-1].last() != prev {
 		l.remnants = append(l.remnants, run{base: prev})
 		l.found.carried = len(l.remnants)
 	}
 	l.remnants[l.found.carried-1].add(h, at)
+}
+
+// recallStrays takes the runs that were carried as strays from among the remnants, for a log that still needs mending.
+// It drops what is left of the original of a log that was carried itself.
+func (l *Log) recallStrays() {
+	l.remnants = slices.DeleteFunc(l.remnants, func(r run) bool {
+		stray := r.entries[0].class == strayStart
+		if stray && !slices.ContainsFunc(l.strays, r.givesWayTo) {
+			l.strays = append(slices.DeleteFunc(l.strays, func(other run) bool { return other.givesWayTo(r) }), r)
+		}
+		return stray
+	})
+	l.strays = slices.DeleteFunc(l.strays, func(r run) bool { return l.has(r.pointAt(r.base.Index+1)) && l.has(r.last()) })
 }
 
 // endsInEcho reports that the last of the log's entries on the disk may be an echo that is not whole.

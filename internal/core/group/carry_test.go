@@ -12,7 +12,6 @@ import (
 
 	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/core/balance"
-	"github.com/homestead-db/homestead/internal/lab/knownbug"
 	"github.com/homestead-db/homestead/internal/storage/wal"
 )
 
@@ -274,15 +273,46 @@ func TestAnOfferingFollowsItsRemnantsInTheirOrder(t *testing.T) {
 }
 
 func TestARunThatDamageHasCutOffIsCarried(t *testing.T) {
-	r, _ := heavyReplica(t)
-	l := r.log
-	l.strays, l.entries, l.lost = []run{{l.pointAt(110), l.entries[110:]}}, l.entries[:100:100], l.last()
-	for range 3 {
-		r.carryPiece()
-	}
-	knownbug.Expect(t, "remnants-pin-the-log", func(t testing.TB) {
-		if segment, _ := l.SegmentAfter(0); segment <= heavyEntries {
-			t.Errorf("the log needs segment %d", segment)
+	for seed := range uint64(100) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		r, disk := heavyReplica(t)
+		disk.records = slices.Delete(disk.records, 40, 50)
+		r.log.lost = r.log.last()
+		r.NoteEnd()
+		restart := func(last int) {
+			r, disk = disk.restartFrom(t, max(disk.released, 1), uint32(last))
+			r.format = new(wire.Format)
+			r.format.Raise(7)
 		}
-	})
+		restart(len(disk.records))
+		found := func() []string { return r.log.describe(linksOf(append([]run{r.log.run}, r.log.strays...))) }
+		carry := func(before uint32) {
+			r.Carry(before, math.MaxInt)
+			r.drain()
+		}
+		want := found()
+		for range 12 {
+			synced := len(disk.records)
+			if carry(uint32(synced + 1)); random.IntN(4) == 0 {
+				restart(synced + random.IntN(len(disk.records)-synced+1))
+			} else if needed, _ := r.log.SegmentAfter(0); needed > disk.released {
+				r.NoteEnd()
+				disk.released += uint32(random.IntN(int(needed-disk.released) + 1))
+			}
+		}
+		horizon := uint32(len(disk.records) + 1)
+		for range 12 {
+			carry(horizon)
+		}
+		if needed, _ := r.log.SegmentAfter(0); needed < horizon {
+			t.Fatalf("seed %d: segment %d is needed, behind %d", seed, needed, horizon)
+		}
+		if disk.released = horizon; len(r.log.describe(r.mend.links)) != 100 {
+			t.Fatalf("seed %d: the mend has lost entries", seed)
+		}
+		r.NoteEnd()
+		if restart(len(disk.records)); !slices.Equal(found(), want) || len(want) != 140 || !r.lacking() || r.mend.next.Index != 50 {
+			t.Fatalf("seed %d: a start finds %d entries of %d, with runs at %v", seed, len(found()), len(want), endsOf(r.log.strays))
+		}
+	}
 }

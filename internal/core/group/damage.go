@@ -138,6 +138,7 @@ func (g *Group) judgeLog(checkpointLost bool, mark provenance.AckWatermark, mark
 		l.dropStrays()
 	} else {
 		g.logger.Warn("damage has cost the replica part of its log, which it will fetch again", "sound_up_to", l.last().Index)
+		l.recallStrays()
 		g.NoteEnd()
 		g.env.AfterSync(func() {})
 	}

@@ -23,9 +23,11 @@ const (
 	// These are entries that the log has given up, as they are carried forward: a run's first, and its others.
 	remnantStart
 	remnantRest
+	// strayStart takes the place of remnantStart, for a run that damage has cut off. It needs format 7.
+	strayStart
 )
 
-func (c class) ofRemnant() bool { return c == remnantStart || c == remnantRest }
+func (c class) ofRemnant() bool { return c == remnantStart || c == remnantRest || c == strayStart }
 
 // Establish is Propose for data that makes the log supersede all others. It reports
 // false, and does nothing, while a change of members or an earlier call is under way.
