@@ -1,15 +1,15 @@
-# One lost disk in each of two regions can need an order
+# One lost disk in each of two regions could need an order
 
-**Found by** the simulation, in seed 9010023 at 9ed66c1. It is open. Nothing is lost or answered wrongly.
+**Found by** the simulation, in seed 9010023 at 9ed66c1. Nothing was lost or answered wrongly.
 
 **How it showed.** After a power-off, one member of each cell missed the recovery. It returned 30 ms before another member lost its disk. The shard then waited for the folders of both, though one of them ran on its own.
 
 **Cause.** A member that has missed a recovery takes a new stint, and [counts as having forgotten](bug-replaced-folder-passes-for-the-last.md) until both others have recorded that. One of those never did. With the emptied member, that made two in each of several cells.
 
-**What to do.** `declare-lost` both members that status names, in each region. That gives up only their *other* folders, and the latecomer has none. The test shows that no write is lost by it.
+**Fix.** That rule is there because another folder of the member might serve in the meantime, under a lower epoch. None can have while the process has kept running. So until it stops, the latecomer says that it is `Excusable`, and founds a generation as it would have before it took the epoch. The other regions' renewals still count against it.
 
-**Not tried.** Until it stops, the latecomer knows that its folder is sound, and could say so in its `Welcome`. That changes the rule which guards against missing folders, and its model, for a wait that took one seed in about 17,000.
+**Cost.** A field in `RejoinResponse`, in format 7. A latecomer that also restarts in that moment still counts as having forgotten, as the model `forgetting` loses a write without its rule `Promptly`.
 
 **Wrong guess.** That the latecomer had never caught up with its new cell, as the power-off came a second after the founding. It had.
 
-**Test.** `TestADiskThatIsLostAsALatecomerReturnsNeedsNobody`, which is expected to fail.
+**Test.** `TestADiskThatIsLostAsALatecomerReturnsNeedsNobody`, and that model.

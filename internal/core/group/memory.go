@@ -128,7 +128,7 @@ func (g *Group) recorded(id topology.NodeID, heard map[topology.NodeID]*RejoinRe
 // missed a recovery is excused once all have recorded it, unless it has stopped meanwhile.
 func (g *Group) takeFolderEpoch(heard map[topology.NodeID]*RejoinResponse) bool {
 	m, r := &g.log.memory, g.rejoin
-	sound := g.members.votes(g.self) && len(heard) == len(g.members.Voters) && (!m.Forgot || m.FolderEpoch.Count > 0 && m.FolderEpoch == r.excusable)
+	sound := g.members.votes(g.self) && len(heard) == len(g.members.Voters) && (!m.Forgot || g.isExcusable())
 	floor := g.learnersFloor(heard)
 	if !g.owesFolderEpoch(g.self, heard) && !m.FolderEpoch.Before(floor) {
 		recorded := g.recorded(g.self, heard)
@@ -148,11 +148,16 @@ func (g *Group) takeFolderEpoch(heard map[topology.NodeID]*RejoinResponse) bool 
 	m.Imprint = g.marks.Imprint()
 	m.Forgot, m.FolderEpoch = true, last.Max(floor).Next(lastRecovery(heard), g.env.Random())
 	if sound {
-		r.excusable = m.FolderEpoch
+		g.excusable = m.FolderEpoch
 	}
 	g.saveMemory()
 	g.greet(g.members.Voters, r.nonce)
 	return false
+}
+
+// isExcusable reports that the replica has run since it took such an epoch, so that no other folder has served meanwhile.
+func (g *Group) isExcusable() bool {
+	return g.excusable.Count > 0 && g.excusable == g.log.memory.FolderEpoch
 }
 
 // learnersFloor returns an epoch that no folder is above from a learner's earlier times as a member. It is zero for a voter.

@@ -62,6 +62,8 @@ type RejoinResponse struct {
 	Away bool
 	// Copied says that its folder is a restored backup, or to v0.6.0 any copy, and still has its original's FolderEpoch.
 	Copied bool
+	// Excusable says that its Memory has it as having forgotten only until its folder is recorded. As a founder it has not.
+	Excusable bool
 }
 
 // Code implements wire.Value.
@@ -84,6 +86,9 @@ func (m *RejoinResponse) Code(c *wire.Codec) {
 	c.Bool(&m.Saving)
 	c.Bool(&m.Away)
 	c.Bool(&m.Copied)
+	if c.Since(7) {
+		c.Bool(&m.Excusable)
+	}
 }
 
 // Heartbeat asks a follower for its loyalty, and tells it how it stands.

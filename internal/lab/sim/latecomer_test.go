@@ -4,11 +4,9 @@ import (
 	"testing"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
-	"github.com/homestead-db/homestead/internal/core/call"
-	"github.com/homestead-db/homestead/internal/lab/knownbug"
 )
 
-// A member that has missed a recovery counts as having forgotten, until both others have recorded its folder.
+// The member that has missed a recovery takes a folder epoch, which the one that loses its disk never records.
 func TestADiskThatIsLostAsALatecomerReturnsNeedsNobody(t *testing.T) {
 	t.Parallel()
 	l := referenceLayout()
@@ -18,7 +16,6 @@ func TestADiskThatIsLostAsALatecomerReturnsNeedsNobody(t *testing.T) {
 	for region := range topology.Region(w.regions) {
 		late, lost = append(late, w.nodesIn(region)[2]), append(lost, w.nodesIn(region)[1])
 	}
-	var waiting string
 	if err := w.attempt(func() {
 		w.await(recoveryTime, w.unsettled)
 		w.unattended = true
@@ -35,20 +32,10 @@ func TestADiskThatIsLostAsALatecomerReturnsNeedsNobody(t *testing.T) {
 		w.freeze(lost...)
 		w.run(200 * millisecond)
 		w.wipe(lost...)()
-		w.run(recoveryTime)
-		if waiting = w.unready(w.nodes()); waiting != "" {
-			for _, p := range append(late, lost...) {
-				w.command(p.node.Region, call.Request{Kind: call.DeclareNodeLost, Node: p.node.ID})
-			}
-		}
+		w.await(recoveryTime, func() string { return w.unready(w.nodes()) })
 		w.await(recoveryTime, w.unsettled)
 		w.expectNext(usWest, partition, 2)
 	}); err != nil {
 		t.Fatal(err)
 	}
-	knownbug.Expect(t, "latecomer-counts-as-forgetful", func(t testing.TB) {
-		if waiting != "" {
-			t.Fatal(waiting)
-		}
-	})
 }

@@ -41,6 +41,7 @@ type Rules struct {
 	// Labels keeps a node down whose store and log are of different folders.
 	Labels bool
 	// Excused has a folder that took a stint only for a missed recovery stop counting as having forgotten, once both others have recorded that.
+	// Nor does it count so in a cell that forms before then.
 	// Former goes on judging it by the generation that it had, and Promptly excuses it only before it next stops.
 	Excused, Former, Promptly bool
 }
@@ -191,7 +192,7 @@ func (s *state) hasForgotten(i, absent name) bool {
 			return true
 		}
 	}
-	return m.forgot || max(m.since(), m.spared) < s.renewals[i]
+	return m.forgot && !m.excusable || max(m.since(), m.spared) < s.renewals[i]
 }
 
 func (f *folder) since() uint8 {

@@ -127,7 +127,7 @@ func (s *step) regain(i name, l log) {
 	m := &s.members[i]
 	m.log, m.role, m.forgot, m.floor = l, serving, false, log{}
 	m.copied, m.shelf.superseded = false, s.Roster && s.left.Rosters
-	m.missed, m.former = false, 0
+	m.missed, m.former, m.excusable = false, 0, false
 	m.stint = higher(higher(m.stint, m.sightings[i]), stint{generation: l.recovery})
 }
 
@@ -162,7 +162,7 @@ func (s step) formWithout(absent name) {
 				return
 			}
 			s.hear(i, absent)
-			m.role, m.excusable, s.forgotten[i] = founder, false, s.hasForgotten(i, absent)
+			m.role, s.forgotten[i] = founder, s.hasForgotten(i, absent)
 		}
 	}
 	if absent == size {
