@@ -10,7 +10,6 @@ import (
 	"github.com/homestead-db/homestead/internal/base/partition"
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/founding"
-	"github.com/homestead-db/homestead/internal/core/lane"
 	"github.com/homestead-db/homestead/internal/redis/command"
 	"github.com/homestead-db/homestead/internal/storage/offload"
 	"github.com/homestead-db/homestead/internal/storage/store"
@@ -41,7 +40,7 @@ func (n *node) openBucket() {
 			if stored, found := tx.Get(store.Headers, name); found {
 				header, _ = partition.DecodeHeader(stored) // a mistake costs only time
 			}
-			return header.Lane == lane.ID(n.self.Region)
+			return n.host.Directory().Membership().HomeOf(header.Lane.Native(), cluster) == n.self.Region
 		},
 	})
 }

@@ -109,6 +109,18 @@ func (m Membership) Changing() topology.RegionSet {
 	return m.Joining() | m.Reached(Draining)&^m.Reached(Removed)
 }
 
+// HomeOf returns the region that owns another's lane while all are well: itself, or else the nearest that is left.
+func (m Membership) HomeOf(region topology.Region, cluster *topology.Cluster) topology.Region {
+	if m.Stage(region) == Removed {
+		for _, other := range cluster.ByDistance(region) {
+			if m.Voters().Has(other) {
+				return other
+			}
+		}
+	}
+	return region
+}
+
 // Orders counts those that it knows of, from one for each founding region.
 func (m Membership) Orders() int { return m.Lanes().Len() + m.Reached(Draining).Len() }
 
