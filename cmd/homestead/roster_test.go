@@ -46,3 +46,17 @@ func TestTheRosterOfAGatewayGainsAnAddedRegion(t *testing.T) {
 		t.Errorf("the regions are %v (%v)", roster.Regions, err)
 	}
 }
+
+func TestTheRosterFollowsANodeThatHasMoved(t *testing.T) {
+	node := func(name, founding string) string {
+		return serveAdmin(t, map[string]any{"STATUS": status.Node{Node: name, Founding: founding}})
+	}
+	former, present, original := node("other", "1"), node("west-1", "1"), node("west-1", "2")
+	for announced, want := range map[string]string{present: present, original: former} {
+		members := []status.Member{{Name: "west-1", Addr: former, Announced: announced}}
+		asked := serveAdmin(t, map[string]any{"NODES": status.Roster{Founding: "1", Whole: true, Nodes: members}})
+		if roster, err := askRoster(t.Context(), redis.Options{Addr: asked}); err != nil || roster.Nodes[0].Addr != want {
+			t.Errorf("the roster has %v (%v), want %s", roster.Nodes, err, want)
+		}
+	}
+}

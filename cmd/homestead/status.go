@@ -84,7 +84,7 @@ func askCluster(ctx context.Context, options redis.Options) (status.Cluster, err
 func askRoster(ctx context.Context, options redis.Options) (roster status.Roster, err error) {
 	if err = askJSON(ctx, options, "NODES", &roster); err != nil {
 		return roster, fmt.Errorf("%s: %w", options.Addr, err)
-	} else if roster.Whole {
+	} else if findMoved(ctx, options, roster); roster.Whole {
 		return roster, nil
 	}
 	others, _ := askEach[status.Roster](ctx, options, roster.Addrs(), "NODES") // the caller meets any silent node again
@@ -97,6 +97,28 @@ func askRoster(ctx context.Context, options redis.Options) (roster status.Roster
 		}
 	}
 	return roster, nil
+}
+
+// findMoved corrects the addresses of nodes that have moved since the roster's process read its file.
+// The directory of a restored cluster has the original's nodes at first, so the file has the first word.
+func findMoved(ctx context.Context, options redis.Options, roster status.Roster) {
+	var asking errgroup.Group
+	asking.SetLimit(statusParallel)
+	for i := range roster.Nodes {
+		member, options := &roster.Nodes[i], options
+		isAt := func(addr string) bool {
+			var node status.Node
+			options.Addr = addr
+			return askJSON(ctx, options, "STATUS", &node) == nil && node.Node == member.Name && node.Founding == roster.Founding
+		}
+		asking.Go(func() error {
+			if member.Announced != "" && !isAt(member.Addr) && isAt(member.Announced) {
+				member.Addr = member.Announced
+			}
+			return nil
+		})
+	}
+	_ = asking.Wait() // none fails
 }
 
 // askEach returns the answer of the process at each address, or why there is none.

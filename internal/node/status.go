@@ -81,6 +81,9 @@ func (n *node) roster() status.Roster {
 	n.onHost(func() {
 		m := n.host.Directory().Membership()
 		r.Whole = m.Check(cluster) == nil
+		if id := n.host.Founding().ID(); id != 0 {
+			r.Founding = id.String()
+		}
 		for region, name := range cluster.Regions {
 			if stage := m.Stage(topology.Region(region)); stage != membership.Member {
 				r.Stages[name] = stage.String()
@@ -91,7 +94,11 @@ func (n *node) roster() status.Roster {
 			r.Regions = append(r.Regions, name)
 			for _, listed := range n.host.Directory().Record(topology.Region(region)).Nodes {
 				node, _ := n.lookup(listed.ID)
-				r.Nodes = append(r.Nodes, status.Member{Name: node.Name, Region: name, Addr: node.ClientAddr, Zone: node.Zone})
+				member := status.Member{Name: node.Name, Region: name, Addr: node.ClientAddr, Zone: node.Zone}
+				if listed.ClientAddr != member.Addr {
+					member.Announced = listed.ClientAddr
+				}
+				r.Nodes = append(r.Nodes, member)
 			}
 		}
 	})

@@ -24,6 +24,8 @@ type Member struct {
 	Region string `json:"region"`
 	Addr   string `json:"addr"`
 	Zone   string `json:"zone,omitempty"`
+	// Announced is the address that it last gave for itself, if the process's file has another.
+	Announced string `json:"announced,omitempty"`
 }
 
 // Roster is the reply to HS.ADMIN NODES.
@@ -32,6 +34,8 @@ type Roster struct {
 	Regions []string `json:"regions"`
 	Shards  int      `json:"shards"`
 	Nodes   []Member `json:"nodes"`
+	// Founding is the process's, if it knows any.
+	Founding string `json:"founding,omitempty"`
 	// Whole says that the process knows of no region that its own file lacks. v0.7.0 never says so.
 	Whole bool `json:"whole,omitempty"`
 	// Stages has those of the regions that are not members. Regions leaves out any that take no part.
