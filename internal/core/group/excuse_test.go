@@ -33,7 +33,10 @@ func TestAFolderIsExcusedOnlyIfItHasJustMissedARecovery(t *testing.T) {
 			t.Errorf("%s: it is excused before both others have recorded its folder epoch", name)
 		}
 		if c.stops {
-			r.startRejoin()
+			r.Group = New(Config{
+				Account: r.account, Self: r.self, Checkpoint: Checkpoint{Members: founders}, Log: r.log, Marks: r.marks,
+				Env: r, Machine: idleMachine{}, Logger: r.logger,
+			})
 		}
 		if tell(m.FolderEpoch, 1, 2); r.raft == nil || m.Forgot == c.excused || c.excused && m.Since() != former {
 			t.Errorf("%s: it has joined: %t, with %+v", name, r.raft != nil, *m)
