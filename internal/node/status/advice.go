@@ -95,6 +95,14 @@ func (a *adviser) about(nodes []string, format string, commands ...string) {
 // mendMachines adds what no order can do.
 func (a *adviser) mendMachines() {
 	stopped, silent := a.namesOf(NodeHealth.stopped), a.namesOf(func(n NodeHealth) bool { return n.Unreachable != "" && !n.stopped() })
+	for _, r := range a.Regions { // a removal is stored with the data, and so may have been given up
+		if len(r.Nodes) > 0 && !slices.ContainsFunc(r.Nodes, func(n NodeHealth) bool { return n.Addr != "" || n.Unreachable == "" }) {
+			silent = slices.DeleteFunc(silent, func(name string) bool {
+				return slices.ContainsFunc(r.Nodes, func(n NodeHealth) bool { return n.Name == name })
+			})
+			a.add(safe, "The description lacks "+r.Name+", but the cluster still counts it. Once the shards serve, remove it", a.order("", "regions", "remove", r.Name))
+		}
+	}
 	if a.DevDir == "" {
 		a.about(stopped, "Start %s again, on the same data, which loses nothing. If a node exits, the end of its log says why. Under systemd, run this on each host", "systemctl start homestead")
 	} else {

@@ -84,6 +84,14 @@ func TestOffersToVouchDoNotHideTheOrderForADeadRegion(t *testing.T) {
 	}
 }
 
+func TestARegionWhoseRemovalWasForgottenIsNotAskedBack(t *testing.T) {
+	roster := Roster{Shards: 1, Regions: []string{"west", "eu"}, Nodes: []Member{{Name: "west-0", Region: "west", Addr: "west-0:7100"}, {Name: "eu-0", Region: "eu"}}}
+	text := strings.Join(Summarize(roster, []Answer{{}, {Err: errors.New("no address is known for it")}}).advice(nil), "\n")
+	if strings.Contains(text, "Bring back") || !strings.Contains(text, "homestead regions remove eu --addr west-0:7100") {
+		t.Error(text)
+	}
+}
+
 func TestOtherTroublesNeverHideTheWayThatLosesNothing(t *testing.T) {
 	for wait, harmless := range map[string]string{
 		Unfounded: "start them on their own folders",
