@@ -16,7 +16,7 @@ const TokenAhead = "BADTOKEN the session token is ahead of the cluster's data: w
 func AheadOfData(reply []byte) Result { return Result{Reply: resp.AppendError(reply, TokenAhead)} }
 
 // DataDamaged is the cause for refusing a call that needs what a replica cannot read.
-const DataDamaged = "the stored data is damaged, and is being mended"
+const DataDamaged = "the stored data is damaged, and is being mended, or else is in a bucket that fails"
 
 // TooExpensive is the cause for refusing a call that has waited in vain for expensive ones, itself included.
 const TooExpensive = Overload + "large or long requests, such as this partition's, were not done in time"
