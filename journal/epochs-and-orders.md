@@ -26,6 +26,8 @@ So the promise became [a fault model](../docs/promises.md#the-fault-model), in w
 | Take epochs from the date | A write's safety would depend on a clock. Not built. |
 | **Seal every lane 4,096 takeovers higher** | Only when another cell is in doubt too, or a region is given up: otherwise no epoch can have left every disk. It costs each lane one takeover, at a time when the cluster was down anyway. |
 
+From format 7, a leap also [adds to the epoch's high bits](bug-epochs-beyond-a-leap.md), which no takeovers reach.
+
 ### When they run out
 
 Epochs had 32 bits, which is 131,000 leaps. That looks like plenty for power cuts, but a recovery leaps at each attempt, so two regions that crash every 3 s as they recover would get there in under five days. The epoch would then wrap, and fence nobody.

@@ -11,7 +11,11 @@ import (
 // playBug plays a script that an open bug ends with a complaint. Any other failure is the test's.
 func playBug(t *testing.T, bug string, l layout, complaint string, script func(w *world)) {
 	t.Helper()
-	w := newWorld(newRandom(0), l, flaggedTrace())
+	newWorld(newRandom(0), l, flaggedTrace()).playBug(t, bug, complaint, script)
+}
+
+func (w *world) playBug(t *testing.T, bug, complaint string, script func(w *world)) {
+	t.Helper()
 	w.watch.stopped = true
 	err := w.attempt(func() {
 		w.await(recoveryTime, w.unsettled)
