@@ -15,6 +15,6 @@ v0.6.0 noted no place. Its folders were judged by their files alone, which a clo
 | Ask the machine's roster | The machine that a clone's original was left on vouches for that original. |
 | Have the leader judge, as for copies | Format 5 has no field left to tell it, and a cell that has resumed has no founders to judge. |
 
-**What remains.** Until `finish-upgrade`, v0.6.0's rule holds. If every region returns to such folders, none knows that the format has risen.
+**What remains.** Until `finish-upgrade`, v0.6.0's rule holds. If every region returns to such folders, none knows that the format has risen. No later release can mend either. v0.6.0 wrote nothing, on any disk, when it went on with a clone. So the original is just a folder that meets the new release for the first time, as each does in an upgrade that must need no order. `TestClonesFromBeforeAnUpgradeDoNotCountWhileItIsUnfinished` is expected to fail.
 
 **Tests.** `TestClonesFromBeforeAnUpgradeDoNotCountOnceItIsFinished` and `TestAnUpgradeThatIsFinishedAtOnceNeedsNoOtherOrder`. Each of the three rules was taken out, and one of them then failed.

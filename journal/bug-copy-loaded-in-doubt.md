@@ -25,4 +25,4 @@ A load that a member has logged and never applied makes its claim when the leade
 | Standing aside alone | It needs both of the others, and would stall a cell in which each side has something more. |
 | Loading from the member | It would serve the second case too, but needs a follower to be a source, and a merge with it. |
 
-**Tests.** `TestACopyThatWasLoadedInDoubtHoldsItsWrites`, `TestACopyThatCannotPrevailIsAwaited`, `TestAnOrderGivesUpSuchACopy`, `TestACopyThatOthersHaveTooHoldsUpNoRecovery`.
+**Tests.** `TestACopyThatWasLoadedInDoubtHoldsItsWrites`, `TestACopyThatCannotPrevailIsAwaited`, `TestAnOrderGivesUpSuchACopy`, `TestACopyThatOthersHaveTooHoldsUpNoRecovery`. `TestACopyThatCannotPrevailIsServed` is expected to fail.

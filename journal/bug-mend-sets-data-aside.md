@@ -10,4 +10,4 @@
 
 **Test.** `TestAMendUnderWritesSetsNothingAside`. The scripts in `rival_test.go` show that data which is given up is still set aside.
 
-**What is left.** The room for data that really is given up is not checked before it is written.
+**Later.** Data that really is given up now waits for room: `TestSettingAsideWaitsForRoom`.

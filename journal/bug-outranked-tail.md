@@ -26,4 +26,4 @@ A graft is safe for the same reason as an adoption. The member alone could have 
 
 **Tests.** `TestCopyHasAWriteThatWasLoggedAgain`, `TestRecoveryAdoptsAWriteFromAnOutrankedTail`. The model `rejoining` has the first rule. It has no lanes, so grafts are left to the simulation.
 
-**Left.** A cell that is not in doubt asks no member. So a tail is not found on a member that is away from a sound cell, if all four disks that confirmed its write are in two other regions, and lost. Those two regions then wait for an order in any case, unless their disks are old and nothing shows it.
+**Left.** A cell that is not in doubt asks no member. So a tail is not found on a member that is away from a sound cell, if all four disks that confirmed its write are in two other regions, and lost. Those two regions then wait for an order in any case, unless their disks are old and nothing shows it. That now takes [snapshots that come back with their notes](bug-snapshots-from-the-latest-run.md#what-is-left). To wait for the member would stop every recovery of two regions while any third region has a node down, and would still lose each write that has no fifth copy.

@@ -32,6 +32,6 @@ Nothing on a disk can tell a copy from its original, as a clone has all of it. T
 
 One harmless history looks the same as a copy: a rolling restart that changes every address at once. It now takes two rounds, and `init` says so. `rolling_change_of_addresses.py` moves eight nodes of nine and then the last, under the same limits. A flag for `init` could have allowed one round, at the cost of a field that v0.6.0 cannot read.
 
-v0.6.0 makes no such check, and gives a name away before it answers. So the dialler claims to need format 6 if its file has the node elsewhere, or as gone. It cannot do that for a node that its file has never heard of, as a gateway with an old file must reach added nodes during the upgrade. Only the token key guards that case, as v0.6.0's manual said.
+v0.6.0 makes no such check, and gives a name away before it answers. So the dialler claims to need format 6 if its file has the node elsewhere, or as gone. It cannot do that for a node that its file has never heard of, as a gateway with an old file must reach added nodes during the upgrade. Only the token key guards that case, as v0.6.0's manual said. The dialler has the same file and the same records in both, so only the listener could tell, and that is v0.6.0. `TestACopyCallsNoAddedNodeOfAnEarlierRelease` is expected to fail.
 
 **Tests.** `kin_test.go`, `TestClientsAreNotSentToAnUnlistedNodeThatNobodyHasHeard`, and both scripts with `--by-hand --same-key`.

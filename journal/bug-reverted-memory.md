@@ -13,4 +13,6 @@
 | Take each step of the clocks for a revert | Done at a start. A machine's clocks may be reverted with it. |
 | The hypervisor's generation id | Only some have one, and it comes after the machine has begun to run. |
 
+A machine that is cloned with its memory is the same fault, with the original still running. Whichever of the two a peer hears has every secret and number that the other has.
+
 The manual therefore says to reboot such a machine before it reaches any other node.

@@ -33,7 +33,7 @@ Status first said to delete them, as it does of data that was set aside. A model
 ## What is left
 
 - Clones of whole machines serve without an order, so they needed [a fix of their own](bug-cloned-machines-deleted-the-real-history.md).
-- An order about a single region dates nothing, as the others are taken to have its data. Its nodes' old objects go.
+- An order about a single region dates nothing, and its nodes' old objects go. Every confirmed write is in a second region, which has kept it, so nothing in them is given up.
 
 ## Tests
 

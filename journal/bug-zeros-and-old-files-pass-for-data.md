@@ -12,7 +12,7 @@
 
 **What no disk can show.** A backup that was copied over a folder *before* its upgrade, or in the case of `ONCE` ids before the checkpoint that follows. Those releases stored nothing but a table's size and bounds, and a file's number of ids, so two such files can be told apart by nothing on the disk.
 
-Other replicas can. So data from before format 5 is not served until a [dispute](bug-wrong-data-spread.md) has compared the regions' digests. That reads all data once more at such an upgrade. The first try opened the dispute as the folder opened, and the saved cluster that v0.5.0 left amid a merge then never came up: a dispute stops all copies, and no two regions could reach the same positions without one. It now opens once a leader finds all lanes fresh. A copy that is made before that is unchecked too.
+Other replicas can. So data from before format 5 is not served until a [dispute](bug-wrong-data-spread.md) has compared the regions' digests. That reads all data once more at such an upgrade. The first try opened the dispute as the folder opened, and the saved cluster that v0.5.0 left amid a merge then never came up: a dispute stops all copies, and no two regions could reach the same positions without one. It now opens once a leader finds all lanes fresh. A copy that is made before that also waits for the comparison.
 
 **Tests.** `TestASpoiledFileGivesTheRightDataOrDamage`, `TestTheScrubFindsZerosThatLookLikePadding`, `TestNoTwoLivesGiveATableTheSameName`, `TestAnOldTableOfTheSameSizeIsNoticed`. `TestWrongDataOfAnEarlierVersionIsNoticedAtTheUpgrade` runs on a real cluster.
 

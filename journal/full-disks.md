@@ -64,7 +64,6 @@ A frozen cell cannot learn that the data has shrunk. Its source's size on disk w
 ## What is left
 
 - A merge's output counts as used, so near the limit writes can be refused while one runs.
-- A log that has been busy keeps four files of 32 MiB. A disk under 384 MiB can thus stay full with no data on it.
 - Placement takes no account of room.
 
 ## A log that kept a region aside

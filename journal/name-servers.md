@@ -42,6 +42,6 @@ That scope does not help a gateway that is pointed at a copy with the same token
 | **One moved name voids all of a gateway's saved answers** | Chosen, as a copy may lack some of the names. Nodes keep theirs: a pod's own name moves at each restart. |
 | Close only the misled gateway's connections | Not built. A dial that is under way would slip through. The gateway starts again, as it does for a new founding: 4 s after the name servers returned. |
 
-One case is left, and cannot be told from a plain outage: the names have moved, and no name server answers. The gateway then serves the original until one does. The manual says to delete its file then.
+[One case is left](bug-gateway-stays-without-name-servers.md), and cannot be told from a plain outage: the names have moved, and no name server answers. The gateway then serves the original until one does. The manual says to delete its file then.
 
 **Tests.** `test/faults/links/names_move.py`, those of `transport/resolver`, `TestAPeerIsDialledAgainWhileTheNameServersFail`, and `TestAddressesOutliveARestartButLeadNoCopyToItsOriginal`.

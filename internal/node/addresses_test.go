@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/homestead-db/homestead/internal/core/founding"
+	"github.com/homestead-db/homestead/internal/lab/knownbug"
 	"github.com/homestead-db/homestead/internal/node/config"
 	"github.com/homestead-db/homestead/internal/storage/anchor"
 	"github.com/homestead-db/homestead/internal/transport/resolver"
@@ -66,4 +67,20 @@ func TestAddressesOutliveARestartButLeadNoCopyToItsOriginal(t *testing.T) {
 	if resolvesIn(t, copied, 1, false) {
 		t.Error("a copy of the folder has kept the addresses")
 	}
+}
+
+// The names have been pointed at a restored cluster between the two runs.
+func TestAGatewayWithoutNameServersLeavesAClusterThatItsNamesHaveLeft(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("a gateway saves addresses only on Linux")
+	}
+	t.Setenv("XDG_CACHE_HOME", t.TempDir())
+	gateway := config.Process{Cluster: smallCluster(), TokenKey: []byte("key")}
+	resolvesIn(t, gateway, 1, true)
+	stays := resolvesIn(t, gateway, 2, false)
+	knownbug.Expect(t, "gateway-stays-without-name-servers", func(t testing.TB) {
+		if stays {
+			t.Error("it goes to the original's addresses")
+		}
+	})
 }

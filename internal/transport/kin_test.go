@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/lab/knownbug"
 )
 
 type file = map[topology.NodeID]string
@@ -80,4 +81,16 @@ func TestAnEarlierReleaseIsCalledElsewhereOnlyAsAnAddedNode(t *testing.T) {
 			t.Errorf("node %d must read version %d", id, h.Needs)
 		}
 	}
+}
+
+// A copy's file is from before the node was added, and v0.6.0 would take the call.
+func TestACopyCallsNoAddedNodeOfAnEarlierRelease(t *testing.T) {
+	node := (&testNetwork{t: t}).claim(1, 10, withFile(file{1: "spare:1"}))
+	h := node.greeting(2)
+	node.showKinship(&h, "real:2")
+	knownbug.Expect(t, "restored-copy-joins-its-original", func(t testing.TB) {
+		if h.Needs < landmarksSince {
+			t.Error("only the token key keeps the copy from the real cluster")
+		}
+	})
 }
