@@ -1,6 +1,7 @@
 package command
 
 import (
+	"bytes"
 	"encoding/binary"
 	"slices"
 
@@ -109,8 +110,12 @@ const (
 func IsSealed(reply []byte) bool { return string(reply) == "-"+string(errSealed)+"\r\n" }
 
 // seal returns that of the program's user, and whether they have patterns.
+// A gateway of v0.7.0 sends patterns without a name. Its users' replies are not sealed, and they open any, as in that release.
 func (p *Program) seal() (seal uint64, limited bool) {
 	name, limited := p.user()
+	if limited && !bytes.HasPrefix(name, []byte(nameMark)) {
+		return 0, false
+	}
 	return xxhash.Sum64(name)&sealMask | 1, limited
 }
 

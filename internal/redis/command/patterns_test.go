@@ -69,6 +69,19 @@ func TestALimitedUserGetsNoStoredReplyFromOthersKeys(t *testing.T) {
 	expect("declared", "other", "{p}*", "{p}k", "*1 $1 8")
 }
 
+func TestAUsersOwnRepeatIsAnsweredThroughAGatewayThatSendsNoName(t *testing.T) {
+	h := newHome(t)
+	h.env.Format = sealsSince
+	nameless := KeyPatterns{[]byte("*")}
+	for id, attempts := range map[string][]KeyPatterns{"a": {nameless, nameless.Of("shop")}, "b": {nameless.Of("shop"), nameless}} {
+		for _, allowed := range attempts {
+			p := scripted(Atomic, "eval", string(allowed.Bind([]byte("return redis.call('incr', '"+id+"{p}')"))))
+			p.Once = []byte(id)
+			h.expect(p, "*1 :1")
+		}
+	}
+}
+
 func TestALimitedUserGetsNoOtherUsersStoredScan(t *testing.T) {
 	h := newHome(t)
 	h.env.Format = sealsSince
