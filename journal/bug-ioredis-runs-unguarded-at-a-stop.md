@@ -1,7 +1,24 @@
 # An ioredis transaction ran without its `WATCH` at a clean stop
 
-**Open.** `TestPlannedStepsRepeatReorderAndUnguardNothing` found it once, in a full run of the tests at fcdbffc9, on a host with a load of about 140 on 32 cores. As the third node of a region stopped, one transaction of ioredis's cluster client ran although its watched key had changed.
+**Found by** `TestPlannedStepsRepeatReorderAndUnguardNothing`, once, at fcdbffc9, on a host with a load of about 140 on 32 cores. As a node stopped, one transaction of ioredis's cluster client ran although its watched key had changed.
 
-**The cause is not known.** In the same step, ioredis had four requests refused because their slot had moved while earlier ones waited at another node. One guess is that the starved node stood still for 0.6 s, and so lost its slots without saying which were watched. Another is that it closed the connection between the `WATCH` and the `EXEC`.
+**Cause.** ioredis routes `EXEC` anew. All that kept it with its `WATCH` was that every slot map would name the same node, and that rested on time in four places:
 
-The test is unchanged, and so can fail again on a crowded host. To reproduce it, try that test with the nodes paused now and then.
+1. ioredis takes its map from any node, and the last to arrive wins. A node that lags by over 0.2 s names the former primary, which passed the transaction on unless it came alone.
+2. A node that stood still for 0.6 s lost its slots. Only a connection's first transaction was refused then, and only for 15 s.
+3. A stop closed a connection whose transaction had been idle for 10 s. This hit the standalone client too.
+4. Without cluster ports, a restart turned the client twice.
+
+`clients/ioredis_is_parted_from_its_watch.py` shows the first three every time, and `ioredis_timer_turns_back.py` the fourth. Which of them the crowded run met is not known.
+
+**Fix.** Package `watches`. A node tells the region's other nodes of a `WATCH` before it answers, and asks them before it runs a transaction without one. Maps now decide only whether a transaction runs or is refused. That also cures redis-py's asyncio client closing a sound connection amid a transaction, and several of redis-py's threads that had lost their `WATCH` and shared a pooled connection.
+
+A standalone ioredis has one connection, so only the first transaction on each can have been parted, and only that one asks.
+
+**Cost.** A round trip in the region for each `WATCH` of those clients, and for each batch of their other transactions on the cluster port. Those wait up to a second when any node of the region fails. After a `WATCH` is lost, that kind of client's plain transactions in its partition are refused for 15 s, or once within the hour. It needs format 7.
+
+**Turned down.** Redirecting or refusing every transaction that comes to another node than the primary cures only the first case. Refusing all transactions on a failed node's shards for 15 s would cost every user for the sake of a few.
+
+**Left.** A connection that only its client knows to be broken, a gateway's or a whole region's crash, and redis-py without cluster ports, whose connections look like its standalone client's.
+
+**Tests.** `TestATransactionThatAMapHasPartedFromItsWatchIsRefused` and the three beside it. `TestNoTransactionOfALostWatchRunsHoweverLateItComes` runs the exchange over a network that loses, repeats and reorders messages.

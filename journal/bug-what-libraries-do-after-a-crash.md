@@ -18,3 +18,5 @@ A drain does not [move phpredis's cluster client](bug-clients-keep-to-a-dead-nod
 **What could be mended.** [Planned stops](bug-planned-stops-repeat-writes.md) no longer set any of this off. ioredis no longer sends `WATCH` and `EXEC` to different nodes after an earlier death. rueidis is known by its tracking as well as its name (`TestRueidisIsKnownUnderAnotherName`). A drain or a stop withholds no byte from valkey-glide, which was not run.
 
 **Tests.** `TestAWriteWhoseReplyIsLostRunsOnce`, `clients/asyncio_drops_its_watch.py` and `clients/phpredis_misreads_exec.py`, which are expected to fail.
+
+**Later.** The two rows on `WATCH` were wrong to say that a server cannot help. It can [remember a `WATCH` that was lost](bug-ioredis-runs-unguarded-at-a-stop.md), and refuse both kinds of program. `asyncio_drops_its_watch.py` now passes.

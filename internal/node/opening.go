@@ -15,6 +15,7 @@ import (
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/core/proxy"
+	"github.com/homestead-db/homestead/internal/core/watches"
 	"github.com/homestead-db/homestead/internal/node/status"
 	"github.com/homestead-db/homestead/internal/redis/server"
 	"github.com/homestead-db/homestead/internal/storage/folder"
@@ -121,6 +122,10 @@ func (unopened) PassOn(b *proxy.Batch)                     { b.Done() }
 func (unopened) AwaitDrains(_ []topology.Redirect, done func(topology.Drained)) {
 	done(topology.Drained{})
 }
+
+func (unopened) Watches() *watches.Ledger { return watches.NewLedger(0) }
+
+func (unopened) AskOfWatches(_ watches.Request, done func(watches.Report)) { done(watches.Report{}) }
 
 func (unopened) Serving() (locally, anywhere bool) { return false, false }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/base/wire"
+	"github.com/homestead-db/homestead/internal/core/watches"
 )
 
 const (
@@ -68,6 +69,8 @@ func (d *Directory) Receive(from topology.NodeID, message wire.Value) {
 		d.adopt(m)
 	case *Barrier:
 		d.onBarrier(from, m)
+	case *watches.Question, *watches.Answer:
+		d.Watches().Receive(from, m)
 	case *News:
 		now := d.Env.Now()
 		for _, l := range m.Leads {

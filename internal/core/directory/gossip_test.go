@@ -11,11 +11,13 @@ import (
 	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/core/group"
+	"github.com/homestead-db/homestead/internal/core/watches"
 )
 
 const tick = 10 * time.Millisecond
 
-var messages = wire.NewUnion(&Ping{}, &Fetch{}, &Record{}, &News{}).Since(clusterPortsSince, &Barrier{})
+var messages = wire.NewUnion(&Ping{}, &Fetch{}, &Record{}, &News{}).Since(clusterPortsSince, &Barrier{}).
+	Since(watchesSince, &watches.Question{}, &watches.Answer{})
 
 // A crowd is two regions of directories without a store, where a message takes a tick.
 type crowd struct {

@@ -18,6 +18,7 @@ import (
 	"github.com/homestead-db/homestead/internal/core/router"
 	"github.com/homestead-db/homestead/internal/core/snapshot"
 	"github.com/homestead-db/homestead/internal/core/stream"
+	"github.com/homestead-db/homestead/internal/core/watches"
 	"github.com/homestead-db/homestead/internal/transport"
 )
 
@@ -31,7 +32,8 @@ var messages = wire.NewUnion(
 	&flow.Booking{}, &flow.TurnRequest{}, &flow.TurnGrant{}, &router.Inquiry{}, &router.Pull{}, &router.Piece{}, &group.EntryRequest{}, &group.EntryResponse{},
 	&cell.Salvage{},
 ).Since(4, &founding.Query{}, &founding.Answer{}, &router.Floor{}).Since(5, &group.RemnantRequest{}, &group.RemnantResponse{}, &dispute.Statement{}, &dispute.Verdict{}).
-	Since(6, &stream.Hold{}, &stream.Query{}, &stream.Watermark{}, &directory.Barrier{}, &cell.Handover{}, &relay.Passed{}, &proxy.Reads{})
+	Since(6, &stream.Hold{}, &stream.Query{}, &stream.Watermark{}, &directory.Barrier{}, &cell.Handover{}, &relay.Passed{}, &proxy.Reads{}).
+	Since(7, &watches.Question{}, &watches.Answer{})
 
 // A frame is a head, and then a plain run of messages.
 const headBytes = wire.StampBytes + wire.FixedBytes

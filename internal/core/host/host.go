@@ -31,6 +31,7 @@ import (
 	"github.com/homestead-db/homestead/internal/core/proxy"
 	"github.com/homestead-db/homestead/internal/core/router"
 	"github.com/homestead-db/homestead/internal/core/stages"
+	"github.com/homestead-db/homestead/internal/core/watches"
 	"github.com/homestead-db/homestead/internal/storage/headroom"
 	"github.com/homestead-db/homestead/internal/storage/store"
 	"github.com/homestead-db/homestead/internal/transport"
@@ -240,7 +241,7 @@ func (h *Host) Handle(e Event) {
 		m.Release()
 	case *founding.Query, *founding.Answer:
 		h.founding.Receive(e.from, e.message)
-	case *directory.Ping, *directory.Fetch, *directory.Record, *directory.News, *directory.Barrier:
+	case *directory.Ping, *directory.Fetch, *directory.Record, *directory.News, *directory.Barrier, *watches.Question, *watches.Answer:
 		h.directory.Receive(e.from, e.message)
 	case *flow.TurnRequest:
 		h.outbox.add(e.from, transport.Control, 0, h.answerTurns(e.from, m))

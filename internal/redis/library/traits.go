@@ -39,6 +39,8 @@ const (
 	RoutesKnownCommands
 	// PinsTransactions to one connection, whatever becomes of its slot map.
 	PinsTransactions
+	// ForgetsWatches sends a transaction on a new connection if the one with its WATCH has ended, in either mode.
+	ForgetsWatches
 	// SendsUnawaited lets one caller send a request before the last has its reply, and so by another route.
 	SendsUnawaited
 	// ResendsInPlace sends a redirected request again before its caller's next, unless it was part of a pipeline.
@@ -62,7 +64,7 @@ var libraries = map[string]Traits{
 	"go-redis":   ReadsBeforeWriting | HeedsCachingRefusal | PinsTransactions,
 	"redis-py":   Waits | SendsInTurns | ReadsBeforeWriting | ClosesTogether,
 	"jedis":      Waits | SendsInTurns | PinsTransactions,
-	"ioredis":    Patient | ResendsOnlyUnanswered | LosesRepliesAtReset | PrefixesSomeKeys | RoutesKnownCommands | SendsUnawaited | ResendsInPlace,
+	"ioredis":    Patient | ResendsOnlyUnanswered | LosesRepliesAtReset | PrefixesSomeKeys | RoutesKnownCommands | SendsUnawaited | ResendsInPlace | ForgetsWatches,
 	"node-redis": Patient | ResendsOnlyUnanswered | LosesRepliesAtReset | PinsTransactions | SendsUnawaited | DropsUnlistedNodes,
 	"rueidis":    Patient | ResendsOnlyUnanswered | ResendsRefusedReads | PinsTransactions,
 	"Glide":      Patient | ResendsOnlyUnanswered | SendsUnawaited,

@@ -19,6 +19,7 @@ import (
 	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/core/lane"
+	"github.com/homestead-db/homestead/internal/core/watches"
 	"github.com/homestead-db/homestead/internal/redis/admission"
 	"github.com/homestead-db/homestead/internal/redis/command"
 	"github.com/homestead-db/homestead/internal/redis/resp"
@@ -176,6 +177,12 @@ func (b *fakeBackend) AwaitDrains(requests []topology.Redirect, done func(topolo
 	}
 }
 
+func (*fakeBackend) Watches() *watches.Ledger { return watches.NewLedger(0) }
+
+func (*fakeBackend) AskOfWatches(_ watches.Request, done func(watches.Report)) {
+	done(watches.Report{})
+}
+
 func (b *fakeBackend) Layout() *topology.Layout { return b.layout.Load() }
 
 func (b *fakeBackend) Admin(_ context.Context, args [][]byte) ([]byte, error) {
@@ -241,6 +248,7 @@ func startRig(t testing.TB, adjust func(*Options, *limits)) *rig {
 	r := &rig{t: t, backend: newFakeBackend(t, cluster)}
 	options, bounds := Options{Cluster: cluster, Self: cluster.Nodes[2], Backend: r.backend, TokenKey: []byte("key")}, defaultLimits
 	bounds.expensiveTime, bounds.maxWaitTime = time.Hour, time.Hour // as tests hold such requests for as long as they need
+	bounds.pauseTime = time.Hour                                    // as a crowded host makes pauses that no test has asked for
 	loop, err := poll.New()
 	must(t, err)
 	if options.Loop = loop; adjust != nil {

@@ -192,6 +192,7 @@ func (c *conn) run(args [][]byte) {
 			c.refuse(shape{readOnly: true}, admission.CauseUnread)
 		} else {
 			c.execute(args)
+			c.followWatch(c.work.spec)
 		}
 		c.throttle()
 	}

@@ -36,6 +36,8 @@ type limits struct {
 	probeTime time.Duration
 	// blindTime is how long a blocked client goes on waiting while its keys cannot be read. It outlasts a takeover.
 	blindTime time.Duration
+	// pauseTime without a beat of the loops has the waiting requests refused.
+	pauseTime time.Duration
 }
 
 var defaultLimits = limits{
@@ -51,6 +53,7 @@ var defaultLimits = limits{
 	expensiveTime: call.CellTimeout,
 	probeTime:     500 * time.Millisecond,
 	blindTime:     5 * time.Second,
+	pauseTime:     pauseTime,
 }
 
 // anonymousLimits leave room to authenticate, and for little else.

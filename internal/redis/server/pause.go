@@ -45,10 +45,10 @@ func (s *Server) beat() {
 // resumedAt returns the end of the latest pause, or 0. Whoever runs first after one notices it.
 func (s *Server) resumedAt(now time.Duration) time.Duration {
 	p := &s.pulse
-	if now-time.Duration(p.beat.Load()) > pauseTime {
+	if now-time.Duration(p.beat.Load()) > s.limits.pauseTime {
 		p.mu.Lock()
 		defer p.mu.Unlock()
-		if length := now - time.Duration(p.beat.Load()); length > pauseTime {
+		if length := now - time.Duration(p.beat.Load()); length > s.limits.pauseTime {
 			p.resumed.Store(int64(now))
 			p.beat.Store(int64(now))
 			s.options.Logger.Warn("the process stood still, so the requests that were waiting are refused", "for", length)

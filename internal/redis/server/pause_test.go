@@ -26,7 +26,7 @@ func (r *rig) paused(meanwhile func()) {
 		c.mu.Lock()
 	}
 	meanwhile()
-	r.pulse.beat.Store(int64(poll.Now() - 2*pauseTime))
+	r.pulse.beat.Store(int64(poll.Now() - 2*r.limits.pauseTime))
 	r.resumedAt(poll.Now())
 	for _, c := range conns {
 		c.mu.Unlock()

@@ -174,7 +174,7 @@ func (c *conn) route(spec *command.Spec, args [][]byte, sentAs []byte) error {
 	if begun && tx.open && !bytes.Equal(tx.partition, name) && partition.Slot(tx.partition) != slot {
 		tx.obstacle = errCrossSlots // as in Valkey, it is EXEC that reports this
 	}
-	watches := spec.Name == "watch" && (!begun || tx.abandonedFor(keys))
+	watches := spec.Name == "watch" && (!begun || c.abandonsWatchFor(keys))
 	if r := c.routing; !r.overlaps && c.work.ran == 1 && c.has(library.SendsUnawaited) { // the first of new input, and so of no awaited pipeline
 		r.overlaps = c.queue.holds(slot)
 	}
@@ -355,6 +355,7 @@ func (c *conn) redirectIfAlone(slot topology.Slot, name []byte, words [][]byte, 
 	if c.awaitAtMost(c.server.limits.passingTime, func() bool { return c.queue.calls == 0 }); leaves {
 		c.awaitCalls()
 	}
+	c.socket.Recheck()
 	c.readAhead()
 	if r.tryAt = c.now + c.server.limits.redirectInterval; !leaves && (c.queue.calls > 0 || drained() || c.mayFollow(name)) {
 		r.tryAt += 3 * c.server.limits.redirectInterval // as the wait has held up its other requests in vain

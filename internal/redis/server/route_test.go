@@ -162,6 +162,7 @@ func TestARedirectWaitsForWhatIsStillComing(t *testing.T) {
 	first := r.backend.take(t, 1)
 	r.backend.hold()
 	p.send("INCR c")
+	r.awaitConn("it has arrived", func(c *conn) bool { return c.socket.Unread()+c.backlog.bytes > 0 })
 	r.backend.answer(first)
 	r.backend.answer(r.backend.take(t, 2))
 	p.expect("1", "1", "2")

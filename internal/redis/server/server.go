@@ -29,6 +29,7 @@ import (
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/core/founding"
 	"github.com/homestead-db/homestead/internal/core/proxy"
+	"github.com/homestead-db/homestead/internal/core/watches"
 	"github.com/homestead-db/homestead/internal/redis/access"
 	"github.com/homestead-db/homestead/internal/redis/activity"
 	"github.com/homestead-db/homestead/internal/redis/admission"
@@ -61,6 +62,10 @@ type Backend interface {
 	// AwaitDrains has the region's other nodes advance some of their redirects, and calls done, on any goroutine, once
 	// they have drained. It does not block.
 	AwaitDrains(requests []topology.Redirect, done func(topology.Drained))
+	// Watches returns the process's ledger. It is called once, and may block.
+	Watches() *watches.Ledger
+	// AskOfWatches shares that with the region's other nodes, and may call done on any goroutine. It does not block.
+	AskOfWatches(request watches.Request, done func(watches.Report))
 	// Serving reports whether the process serves its region's users from that region's copy, and whether it does from any. It may block.
 	Serving() (locally, anywhere bool)
 	// Admin answers HS.ADMIN, given the words after that name. It may block.
@@ -124,6 +129,7 @@ type Server struct {
 	keyspace   keyspace.Counter
 
 	turns                turns
+	watches              *watches.Ledger
 	maps                 atomic.Pointer[slotmap.Set]
 	commands, redirected atomic.Uint64
 	commandsPerSecond    atomic.Uint64
@@ -186,6 +192,7 @@ func newServer(o Options, l limits) (*Server, error) {
 		options: o, limits: l, tokens: tokens, started: time.Now(), activity: new(activity.Monitor),
 		streamBase: call.Stream(rand.Uint64()),
 		budget:     cmp.Or(o.Budget, budget.For(math.MaxInt64)),
+		watches:    o.Backend.Watches(),
 		conns:      make(map[*conn]struct{}),
 	}
 	s.keyspace.Cluster, s.keyspace.Do = o.Cluster, s.submitAll
@@ -260,6 +267,7 @@ func (s *Server) Shutdown(ctx context.Context) error {
 	}()
 	select {
 	case <-stopped:
+		s.reportWatches(ctx)
 		return nil
 	case <-ctx.Done():
 		for _, c := range conns {

@@ -24,6 +24,8 @@ type transaction struct {
 	watches   []command.Watch
 	// capturing counts the WATCH commands whose versions have yet to arrive.
 	capturing int
+	// astray says that its client has turned to another node since its WATCH.
+	astray bool
 
 	commands [][][]byte
 	writes   bool
@@ -167,7 +169,7 @@ func (c *conn) watch(keys [][]byte) error {
 	if c.inMulti() {
 		return c.leaveOut(errNested("watch"))
 	}
-	if c.tx != nil && c.tx.abandonedFor(keys) {
+	if c.abandonsWatchFor(keys) {
 		c.tx = nil
 	}
 	if c.tx == nil && !c.beginWatching() {
@@ -182,21 +184,26 @@ func (c *conn) watch(keys [][]byte) error {
 	if tx.join(keys) {
 		err = c.reserve(keys)
 	}
+	if err == nil {
+		keys = cloneWords(keys)
+		err = c.announceWatch()
+	}
 	if err != nil {
 		tx.obstacle = err
 		return err
 	}
-	keys = cloneWords(keys)
 	tx.capturing++
 	c.prepareCommand(call.Read, tx.partition, keys).Program.Mode = command.Versions
 	c.dispatch(shape{render: func(out []byte, result *call.Result) []byte { return tx.captured(out, keys, result) }})
 	return nil
 }
 
-// abandonedFor reports whether every WATCH so far has failed, and the client has
+// abandonsWatchFor reports whether every WATCH so far has failed or gone astray, and the client has
 // gone on to another partition. Pools reuse such a connection without UNWATCH.
-func (tx *transaction) abandonedFor(keys [][]byte) bool {
-	return tx.partition != nil && tx.capturing == 0 && len(tx.watches) == 0 && !partition.Has(tx.partition, keys)
+func (c *conn) abandonsWatchFor(keys [][]byte) bool {
+	tx := c.tx
+	return tx != nil && tx.partition != nil && tx.capturing == 0 && !partition.Has(tx.partition, keys) &&
+		(len(tx.watches) == 0 || c.watchWentAstray())
 }
 
 func (tx *transaction) captured(out []byte, keys [][]byte, result *call.Result) []byte {
@@ -226,6 +233,9 @@ func (c *conn) exec() error {
 	defer func() { c.tx = nil }() // it stays charged to the budget while its parts wait for room
 	if tx.partition == nil && tx.obstacle == nil {
 		tx.partition, tx.obstacle = c.locate(tx.commands...)
+	}
+	if tx.partition != nil && tx.obstacle == nil && !tx.spoiled {
+		tx.obstacle = c.seekWatch(tx)
 	}
 	kind := call.Read
 	switch {

@@ -1,5 +1,5 @@
 """ioredis with slotsRefreshInterval asks for the slot map amid its transactions, while the node that it uses is restarted. None may run without its WATCH.
-Each of three clients may be turned twice: from the node, and back when that leads again. With --no-cluster-ports it may be turned only once.
+Each of three clients may be turned twice: from the node, and back when that leads again. With --no-cluster-ports, a release before 6.2 may be turned only once.
 --slow keeps each transaction open for 3 s. With --pause as well, the node stands still for 3 s in place of its restart.
 --lib=NAME takes another release. --valkey has Valkey Cluster fail over instead, by order.
 Needs Node.js, and in NODE_PATH `npm i ioredis5@npm:ioredis@5`."""
@@ -19,7 +19,7 @@ def goes_wrong(ports, leave, come_back):
         time.sleep(3)
         come_back(port)
         print(line := app.stdout.readline().strip(), flush=True)
-        return json.loads(line)["unguarded"] or json.loads(line)["flips"] > (1 if portless else 2)
+        return json.loads(line)["unguarded"] or json.loads(line)["flips"] > (1 if portless and lib != "ioredis" else 2)
     finally:
         app.kill()
 

@@ -1,0 +1,237 @@
+package watches
+
+import (
+	"slices"
+	"time"
+
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/base/wire"
+)
+
+// An Entry is a WATCH, or a claim to one.
+type Entry struct {
+	ID  uint64
+	Key Key
+}
+
+// Code implements wire.Value.
+func (e *Entry) Code(c *wire.Codec) {
+	wire.Int(c, &e.ID)
+	wire.Fixed(c, &e.Key)
+}
+
+// A List has every WATCH that would be lost with a process. It replaces those with a lower Serial.
+type List struct {
+	Run, Serial uint64
+	Entries     []Entry
+}
+
+// A Question brings its sender's list to another node of the region.
+type Question struct {
+	List
+	// Survey asks for the Suspects.
+	Survey bool
+	Claims []Entry
+	// Last says that the sender is stopping, and will answer no more.
+	Last bool
+}
+
+// Code implements wire.Value.
+func (m *Question) Code(c *wire.Codec) {
+	wire.Fixed(c, &m.Run)
+	wire.Int(c, &m.Serial)
+	wire.Slice(c, &m.Entries, MaxOpen, (*Entry).Code)
+	c.Bool(&m.Survey)
+	c.Bool(&m.Last)
+	wire.Slice(c, &m.Claims, MaxOpen, (*Entry).Code)
+}
+
+// An Answer is for the Question with some run and serial.
+type Answer struct {
+	AskersRun, Serial uint64
+	Run               uint64
+	Suspects          []Bucket
+	// Met has the ids of the claims that met a WATCH.
+	Met []uint64
+}
+
+// Code implements wire.Value.
+func (m *Answer) Code(c *wire.Codec) {
+	wire.Fixed(c, &m.AskersRun)
+	wire.Int(c, &m.Serial)
+	wire.Fixed(c, &m.Run)
+	wire.Ints(c, &m.Suspects, buckets)
+	wire.Ints(c, &m.Met, MaxOpen)
+}
+
+// A Request is for the other nodes to be told of each WATCH that is open here. It may also ask about a transaction that has none.
+type Request struct {
+	// Survey asks which keys are worth a claim.
+	Survey bool
+	// Claim, unless zero, is the key of a transaction that will be refused if the claim is met.
+	Claim Key
+	// Last says that all of this node's connections have ended for good, so that nobody need wait for it again.
+	Last bool
+}
+
+// A Report ends a Request.
+type Report struct {
+	// Suspects are in order, and must not be changed.
+	Suspects []Bucket
+	Met      bool
+}
+
+// Suspect reports whether a survey has found a key worth a claim.
+func (r *Report) Suspect(key Key) bool {
+	_, found := slices.BinarySearch(r.Suspects, key.Bucket())
+	return found
+}
+
+// Env is what an exchange needs from its host.
+type Env interface {
+	Now() time.Duration
+	Random() uint64
+	// Send may lose, repeat or reorder messages.
+	Send(to topology.NodeID, message wire.Value)
+}
+
+const (
+	askInterval = 100 * time.Millisecond
+	// missedAsks make a node silent, though others may hear it. They are counted, so that a pause blames nobody.
+	missedAsks    = 10
+	sweepInterval = time.Second
+)
+
+// An Exchange joins a ledger to those of the region's other nodes. It is a state machine without goroutines.
+// One round is under way at a time, and serves all the requests that came before it began.
+type Exchange struct {
+	Ledger *Ledger
+	Env    Env
+	// Peers returns the other nodes that take part, and Up reports whether one is worth waiting for.
+	Peers func() []topology.NodeID
+	Up    func(topology.NodeID) bool
+
+	waiting []waiter
+	round   *round
+	// silent nodes are not waited for until they have been heard again.
+	silent  []topology.NodeID
+	sweepAt time.Duration
+	left    bool
+}
+
+type waiter struct {
+	Request
+	id   uint64
+	done func(Report)
+}
+
+type round struct {
+	question *Question
+	waiters  []waiter
+	awaited  []topology.NodeID
+	asks     int
+	askAt    time.Duration
+	suspects []Bucket
+	met      []uint64
+}
+
+// Ask calls done once each of the other nodes has answered, or is down or silent.
+func (e *Exchange) Ask(r Request, done func(Report)) {
+	e.waiting, e.left = append(e.waiting, waiter{r, e.Env.Random() | 1, done}), e.left || r.Last
+	e.advance()
+}
+
+// Tick acts on the passing of time.
+func (e *Exchange) Tick() {
+	for _, id := range e.Ledger.tellers() {
+		if !e.Up(id) {
+			e.Ledger.loseUnless(id, 0)
+		}
+	}
+	if now := e.Env.Now(); now >= e.sweepAt {
+		e.sweepAt = now + sweepInterval
+		e.Ledger.sweep(now)
+	}
+	e.advance()
+}
+
+// Receive handles one of this package's messages.
+func (e *Exchange) Receive(from topology.NodeID, message wire.Value) {
+	l, now := e.Ledger, e.Env.Now()
+	isSender := func(id topology.NodeID) bool { return id == from }
+	e.silent = slices.DeleteFunc(e.silent, isSender)
+	switch m := message.(type) {
+	case *Question:
+		if l.hear(from, m.List); m.Last {
+			e.silent = append(e.silent, from)
+		}
+		if !e.left {
+			e.Env.Send(from, l.answer(m, true, now))
+		}
+	case *Answer:
+		if r := e.round; r != nil && m.AskersRun == l.run && m.Serial == r.question.Serial {
+			l.loseUnless(from, m.Run)
+			r.awaited, r.suspects, r.met = slices.DeleteFunc(r.awaited, isSender), append(r.suspects, m.Suspects...), append(r.met, m.Met...)
+			e.advance()
+		}
+	}
+}
+
+func (l *Ledger) answer(q *Question, fromAfar bool, now time.Duration) *Answer {
+	a := &Answer{AskersRun: q.Run, Serial: q.Serial, Run: l.run}
+	if q.Survey {
+		a.Suspects = l.suspects(now)
+	}
+	for _, claim := range q.Claims {
+		if l.meets(claim, fromAfar, now) {
+			a.Met = append(a.Met, claim.ID)
+		}
+	}
+	return a
+}
+
+func (e *Exchange) advance() {
+	for e.round != nil || len(e.waiting) > 0 || e.Ledger.hasNews() {
+		if e.round == nil {
+			e.begin()
+		}
+		r := e.round
+		if now := e.Env.Now(); r.asks == 0 || now >= r.askAt {
+			if r.asks, r.askAt = r.asks+1, now+askInterval; r.asks > missedAsks {
+				e.silent = slices.Compact(slices.Sorted(slices.Values(slices.Concat(e.silent, r.awaited))))
+			}
+			for _, id := range r.awaited {
+				e.Env.Send(id, r.question)
+			}
+		}
+		if slices.ContainsFunc(r.awaited, func(id topology.NodeID) bool { return e.Up(id) && !slices.Contains(e.silent, id) }) {
+			return
+		}
+		e.end()
+	}
+}
+
+func (e *Exchange) begin() {
+	n := min(len(e.waiting), MaxOpen)
+	r := &round{question: &Question{List: e.Ledger.list(e.Env.Now()), Last: e.left}, waiters: e.waiting[:n:n], awaited: e.Peers()}
+	for _, w := range r.waiters {
+		if r.question.Survey = r.question.Survey || w.Survey; w.Claim != 0 {
+			r.question.Claims = append(r.question.Claims, Entry{ID: w.id, Key: w.Claim})
+		}
+	}
+	e.round, e.waiting = r, slices.Clone(e.waiting[n:])
+}
+
+func (e *Exchange) end() {
+	r := e.round
+	e.round = nil
+	for _, id := range r.awaited {
+		e.Ledger.loseUnless(id, 0)
+	}
+	own := e.Ledger.answer(r.question, false, e.Env.Now())
+	suspects, met := append(own.Suspects, r.suspects...), append(own.Met, r.met...)
+	slices.Sort(suspects)
+	for _, w := range r.waiters {
+		w.done(Report{Suspects: suspects, Met: slices.Contains(met, w.id)})
+	}
+}

@@ -1,0 +1,176 @@
+package watches
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/base/wire"
+)
+
+const tick = 10 * time.Millisecond
+
+// A region has three nodes, on a network that repeats and reorders messages, and may lose them.
+type region struct {
+	random *rand.Rand
+	now    time.Duration
+	nodes  [3]*node
+	mail   []func()
+	lossy  bool
+}
+
+type node struct {
+	*region
+	Exchange
+	id topology.NodeID
+	// A node that is still does nothing. The others may take it for down or not.
+	still, down bool
+}
+
+func newRegion(seed uint64) *region {
+	r := &region{random: rand.New(rand.NewPCG(seed, 1))}
+	for id := range topology.NodeID(len(r.nodes)) {
+		r.start(id)
+	}
+	return r
+}
+
+func (r *region) start(id topology.NodeID) {
+	n := &node{region: r, id: id}
+	n.Exchange = Exchange{
+		Ledger: NewLedger(r.Random()), Env: n, Up: func(id topology.NodeID) bool { return !r.nodes[id].down },
+		Peers: func() []topology.NodeID { return []topology.NodeID{(id + 1) % 3, (id + 2) % 3} },
+	}
+	r.nodes[id] = n
+}
+
+func (r *region) Now() time.Duration { return r.now }
+func (r *region) Random() uint64     { return r.random.Uint64() }
+
+func (n *node) Send(to topology.NodeID, message wire.Value) {
+	for range 1 + n.random.IntN(2) {
+		if !n.lossy || n.random.IntN(5) > 0 {
+			n.mail = append(n.mail, func() {
+				if !n.nodes[to].still {
+					n.nodes[to].Receive(n.id, message)
+				}
+			})
+		}
+	}
+}
+
+func (r *region) run(span time.Duration) {
+	for end := r.now + span; r.now < end; r.now += tick {
+		mail := r.mail
+		r.mail = nil
+		for _, i := range r.random.Perm(len(mail)) {
+			if r.random.IntN(4) == 0 {
+				r.mail = append(r.mail, mail[i])
+			} else {
+				mail[i]()
+			}
+		}
+		for _, n := range r.nodes {
+			if !n.still {
+				n.Tick()
+			}
+		}
+	}
+}
+
+func (n *node) ask(request Request) (report *Report) {
+	for n.Ask(request, func(r Report) { report = &r }); report == nil; {
+		n.run(tick)
+	}
+	return report
+}
+
+func (n *node) watch(key Key, roams bool) uint64 {
+	id := n.Ledger.Open(Watch{Key: key, Roams: roams, Abandoned: func() bool { return false }})
+	n.ask(Request{})
+	return id
+}
+
+// refuses asks as a server does.
+func (n *node) refuses(key Key) bool {
+	return n.ask(Request{Survey: true}).Suspect(key) && n.ask(Request{Claim: key}).Met
+}
+
+// fates are what may become of a WATCH at the first node.
+var fates = map[string]func(n *node, id uint64){
+	"its connection ends":    func(n *node, id uint64) { n.Ledger.Lose(id) },
+	"its node dies":          func(n *node, _ uint64) { n.still, n.down = true, true },
+	"its node falls silent":  func(n *node, _ uint64) { n.still = true },
+	"its node restarts":      func(n *node, _ uint64) { n.start(n.id) },
+	"its node stops":         func(n *node, id uint64) { n.Ledger.Lose(id); n.ask(Request{Last: true}); n.still = true },
+	"its node has a new run": func(n *node, _ uint64) { n.start(n.id); n.nodes[n.id].watch(99, false) },
+	"its node stalls": func(n *node, _ uint64) {
+		n.still, n.down = true, true
+		n.run(time.Second)
+		n.still, n.down = false, false
+	},
+}
+
+func TestNoTransactionOfALostWatchRunsHoweverLateItComes(t *testing.T) {
+	for name, fate := range fates {
+		for seed := range uint64(100) {
+			r := newRegion(seed)
+			r.lossy = true
+			fate(r.nodes[0], r.nodes[0].watch(7, false))
+			r.run([]time.Duration{0, tick, time.Second, 3 * RefusalTime}[seed%4])
+			running := slices.DeleteFunc(slices.Clone(r.nodes[:]), func(n *node) bool { return n.still })
+			if n := running[r.random.IntN(len(running))]; n.refuses(8) || n.refuses(7+buckets) || !n.refuses(7) {
+				t.Fatalf("seed %d: %s, and node %d does not refuse just its transaction", seed, name, n.id)
+			}
+		}
+	}
+}
+
+func TestALostWatchIsForgotten(t *testing.T) {
+	for name, fate := range fates {
+		r := newRegion(1)
+		fate(r.nodes[0], r.nodes[0].watch(7, false))
+		if !r.nodes[1].refuses(7) || !r.nodes[2].refuses(7) {
+			t.Errorf("%s, and another client's transaction takes the place of its own", name)
+		}
+		if r.run(RefusalTime + sweepInterval); r.nodes[1].refuses(7) || r.nodes[2].refuses(7) {
+			t.Errorf("%s, and transactions are refused for good", name)
+		}
+	}
+}
+
+func TestAnOpenWatchIsFoundByANodeThatWasNeverToldOfIt(t *testing.T) {
+	r := newRegion(1)
+	id := r.nodes[0].watch(7, true)
+	r.nodes[0].watch(8, false)
+	r.run(3 * RefusalTime)
+	if r.start(1); r.nodes[0].refuses(7) || r.nodes[1].refuses(8) || !r.nodes[1].refuses(7) {
+		t.Error("the wrong transactions are refused")
+	}
+	if r.nodes[0].Ledger.End(id); r.nodes[1].refuses(7) {
+		t.Error("a WATCH that has ended still counts")
+	}
+}
+
+func TestAWatchThatHasEndedIsNotLostWithItsNode(t *testing.T) {
+	for name, fate := range fates {
+		r := newRegion(1)
+		id := r.nodes[0].watch(7, true)
+		r.nodes[0].Ledger.End(id)
+		r.run(askInterval)
+		if fate(r.nodes[0], id); r.nodes[1].refuses(7) {
+			t.Errorf("%s, and a transaction is refused", name)
+		}
+	}
+}
+
+func TestNobodyWaitsForANodeThatHasStopped(t *testing.T) {
+	r := newRegion(1)
+	fates["its node stops"](r.nodes[0], 0)
+	began := r.now
+	if r.nodes[1].watch(7, true); r.now-began > 2*askInterval {
+		t.Errorf("a WATCH took %v", r.now-began)
+	}
+}

@@ -1,0 +1,154 @@
+package server
+
+import (
+	"context"
+	"sync/atomic"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/homestead-db/homestead/internal/core/watches"
+	"github.com/homestead-db/homestead/internal/redis/command"
+	"github.com/homestead-db/homestead/internal/redis/library"
+)
+
+// This file is a connection's side of package watches, which finds the transactions that have been parted from their WATCH.
+
+const (
+	errParted      refusal = tryAgain + "this transaction came without a WATCH, and its client may have left that on another connection"
+	errUnconfirmed refusal = tryAgain + "another node has not answered in time, and a WATCH could be lost without it"
+	errManyWatches refusal = tryAgain + "too many of this node's connections are watching keys"
+)
+
+// watching is what a connection has told and asked the region.
+type watching struct {
+	// id is that of the WATCH in the server's ledger, for as long as tx lasts.
+	id uint64
+	tx *transaction
+	// survey was asked for when surveyedBytes of the input had come, and so serves every transaction in them.
+	survey        *watches.Report
+	surveyedBytes uint64
+	// transacted says that it has had an EXEC, which would have ended any WATCH that its client had brought along.
+	transacted bool
+}
+
+// mayPart reports whether the client may send a WATCH and its transaction on different connections.
+func (c *conn) mayPart() bool {
+	return c.has(library.ForgetsWatches) || c.routing != nil && c.has(library.ClosesTogether)
+}
+
+// watchKey differs between clients that cannot be the same.
+func (c *conn) watchKey(partition []byte) watches.Key {
+	key := xxhash.Sum64(partition)
+	if c.has(library.ClosesTogether) {
+		key += 2
+	} else if c.routing != nil {
+		key++
+	}
+	return watches.Key(max(key, 1))
+}
+
+// announceWatch precedes the reply to a WATCH.
+func (c *conn) announceWatch() error {
+	w := &c.watching
+	if c.endWatch(); !c.mayPart() || w.id != 0 {
+		return nil
+	}
+	w.id, w.tx = c.server.watches.Open(watches.Watch{
+		Key: c.watchKey(c.tx.partition), Roams: c.routing != nil && c.has(library.ForgetsWatches),
+		Abandoned: func() bool { return c.socket.HungUp() || c.departed() },
+	}), c.tx
+	if c.tx.astray = false; w.id == 0 {
+		return errManyWatches
+	}
+	if c.askOfWatches(watches.Request{}) == nil {
+		return errUnconfirmed
+	}
+	return nil
+}
+
+// endWatch takes a WATCH from the ledger, if its transaction is over.
+func (c *conn) endWatch() {
+	if w := &c.watching; w.id != 0 && w.tx != c.tx {
+		c.server.watches.End(w.id)
+		w.id, w.tx = 0, nil
+	}
+}
+
+// loseWatch is for a connection on which no transaction will follow.
+func (c *conn) loseWatch() {
+	if w := &c.watching; w.id != 0 && w.tx == c.tx && len(w.tx.watches)+w.tx.capturing > 0 {
+		c.server.watches.Lose(w.id)
+	} else if w.id != 0 {
+		c.server.watches.End(w.id)
+	}
+	c.watching.id, c.watching.tx = 0, nil
+}
+
+// followWatch follows each request. Without cluster ports, READONLY and READWRITE are how ioredis shows that a map has
+// turned it from one node to another.
+func (c *conn) followWatch(spec *command.Spec) {
+	switch {
+	case spec == nil || c.inMulti():
+	case spec.Name == "quit":
+		c.tx = nil
+	case c.routing != nil || !c.mayPart():
+	case spec.Name == "readonly" && c.tx != nil:
+		c.loseWatch()
+		c.tx.astray = true
+	case spec.Name == "readwrite":
+		c.watching.transacted = false
+	}
+	c.endWatch()
+}
+
+// watchWentAstray reports whether the transaction of the open WATCH seems to have gone to another node.
+func (c *conn) watchWentAstray() bool {
+	return c.tx.astray || c.watching.id != 0 && c.server.watches.Claimed(c.watching.id)
+}
+
+// seekWatch precedes a transaction, and returns an error if that may have been parted from its WATCH.
+func (c *conn) seekWatch(tx *transaction) error {
+	w, r := &c.watching, c.routing
+	first := !w.transacted
+	if w.transacted = true; !c.mayPart() || len(tx.watches) > 0 || r == nil && !first {
+		return nil
+	}
+	key := c.watchKey(tx.partition)
+	if r != nil && (w.survey == nil || r.ranBytes > w.surveyedBytes) {
+		w.surveyedBytes = r.readBytes
+		if w.survey = c.askOfWatches(watches.Request{Survey: true}); w.survey == nil {
+			return errUnconfirmed
+		}
+	}
+	if r != nil && !w.survey.Suspect(key) {
+		return nil
+	}
+	switch report := c.askOfWatches(watches.Request{Claim: key}); {
+	case report == nil:
+		return errUnconfirmed
+	case report.Met:
+		return errParted
+	}
+	return nil
+}
+
+// askOfWatches returns nil if the report does not come in time.
+func (c *conn) askOfWatches(request watches.Request) *watches.Report {
+	var report atomic.Pointer[watches.Report]
+	c.server.options.Backend.AskOfWatches(request, func(r watches.Report) {
+		report.Store(&r)
+		c.task.Wake()
+	})
+	deadline := max(c.since()+c.server.limits.maxWaitTime, c.now+c.server.limits.passingTime)
+	defer c.wakeAt(deadline).Stop()
+	c.awaitInTime(func() bool { return report.Load() != nil || c.now >= deadline || c.output.aborted.Load() })
+	return report.Load()
+}
+
+// reportWatches tells the other nodes which transactions have ended, or they would take those for lost with this one.
+func (s *Server) reportWatches(ctx context.Context) {
+	ctx, told := context.WithTimeout(ctx, askingTime)
+	defer told()
+	s.options.Backend.AskOfWatches(watches.Request{Last: true}, func(watches.Report) { told() })
+	<-ctx.Done()
+}

@@ -1,0 +1,128 @@
+package server
+
+import (
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/base/wire"
+	"github.com/homestead-db/homestead/internal/core/watches"
+)
+
+// A watchRegion joins some rigs' ledgers. Its time stands still, and a message takes none.
+type watchRegion struct {
+	mu    sync.Mutex
+	nodes []*watchNode
+	mail  []func()
+}
+
+type watchNode struct {
+	Backend
+	region   *watchRegion
+	id       topology.NodeID
+	exchange watches.Exchange
+}
+
+func (*watchNode) Now() time.Duration         { return 0 }
+func (*watchNode) Random() uint64             { return rand.Uint64() }
+func (n *watchNode) Watches() *watches.Ledger { return n.exchange.Ledger }
+
+func (n *watchNode) Send(to topology.NodeID, message wire.Value) {
+	n.region.mail = append(n.region.mail, func() { n.region.nodes[to].exchange.Receive(n.id, message) })
+}
+
+func (n *watchNode) AskOfWatches(request watches.Request, done func(watches.Report)) {
+	r := n.region
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for n.exchange.Ask(request, done); len(r.mail) > 0; r.mail = r.mail[1:] {
+		r.mail[0]()
+	}
+}
+
+// startWatchRegion returns two nodes that each take themselves for the primary of the key b.
+func startWatchRegion(t *testing.T) (rigs [2]routedRig) {
+	region := new(watchRegion)
+	for id := range topology.NodeID(len(rigs)) {
+		n := &watchNode{region: region, id: id}
+		n.exchange = watches.Exchange{
+			Ledger: watches.NewLedger(n.Random()), Env: n,
+			Peers: func() []topology.NodeID { return []topology.NodeID{1 - id} }, Up: func(topology.NodeID) bool { return true },
+		}
+		region.nodes = append(region.nodes, n)
+		rigs[id] = openClusterPort(t, startRig(t, func(o *Options, _ *limits) { n.Backend, o.Backend = o.Backend, n }))
+		rigs[id].backend.setLayout(true, func(topology.Shard) topology.NodeID { return 3 })
+	}
+	return rigs
+}
+
+var (
+	setB       = multi("SET b 1")
+	setBRuns   = setB + " -> [OK]\n"
+	setBParted = setB + " -> -TRYAGAIN: …without a WATCH…\n"
+)
+
+func TestATransactionThatAMapHasPartedFromItsWatchIsRefused(t *testing.T) {
+	nodes := startWatchRegion(t)
+	here, there := nodes[0].dialNamed("ioredis"), nodes[1].dialNamed("ioredis")
+	there.play(setBRuns)
+	here.play("WATCH b -> OK")
+	there.play(setBParted + setBParted + multi("SET c 1") + " -> [OK]")
+	nodes[1].backend.turn(0, 2, 2, topology.Turning) // so that it would pass the transaction on
+	there.play(setBParted)
+	nodes[0].dialNamed("ioredis").play(setBRuns) // which is another client
+	nodes[1].anyKey.dialNamed("ioredis").play(setBRuns)
+	nodes[1].dialNamed("redis-py").play(setBRuns)
+
+	here.play("WATCH c -> OK\n" + multi("SET c 2") + " -> [OK]")
+	there.play(setBRuns)
+}
+
+func TestATransactionIsRefusedIfTheConnectionWithItsWatchHasEnded(t *testing.T) {
+	for _, client := range []struct {
+		library    string
+		standalone bool
+	}{{"redis-py", false}, {"ioredis", false}, {"ioredis", true}} {
+		for _, ending := range []string{"PING -> PONG", "UNWATCH -> OK", "QUIT -> OK", setBRuns} {
+			nodes := startWatchRegion(t)
+			ports := []*rig{nodes[0].rig, nodes[1].rig}
+			if client.standalone {
+				ports = []*rig{nodes[0].anyKey, nodes[1].anyKey}
+			}
+			p := ports[0].dialNamed(client.library)
+			p.play("WATCH b -> OK\n" + ending)
+			must(t, p.Close())
+			eventually(t, "it has ended", func() bool { return len(nodes[0].connections()) == 0 })
+			want := setBRuns
+			if ending == "PING -> PONG" {
+				want = setBParted
+			}
+			for _, port := range slices.Repeat(ports, 2) {
+				port.dialNamed(client.library).play(want + "WATCH b -> OK\n" + setBRuns)
+			}
+		}
+	}
+}
+
+func TestEachThreadThatHasLostItsWatchIsRefusedOnAPooledConnection(t *testing.T) {
+	nodes := startWatchRegion(t)
+	for range 2 {
+		p := nodes[0].dialNamed("redis-py")
+		p.play("WATCH b -> OK")
+		must(t, p.Close())
+	}
+	eventually(t, "they have ended", func() bool { return len(nodes[0].connections()) == 0 })
+	nodes[1].dialNamed("redis-py").play(setBParted + setBParted)
+}
+
+func TestWithoutClusterPortsATurnOfIoredisLosesNoWatch(t *testing.T) {
+	nodes := startWatchRegion(t)
+	here, there := nodes[0].anyKey.dialNamed("ioredis"), nodes[1].anyKey.dialNamed("ioredis")
+	there.play(setBRuns)
+	here.play("WATCH b -> OK\nREADONLY -> OK")
+	there.play("READWRITE -> OK\n" + setBParted)
+	here.play("READWRITE -> OK\nWATCH c -> OK")
+}
