@@ -10,6 +10,6 @@
 
 **Cost.** None.
 
-**Test.** `TestAHomesteadsDateIsNotOneNodesClock`, and `test/faults/import/import_trusts_one_slow_clock.py`.
+**Test.** `TestAHomesteadsDateIsNotOneNodesClock`, `TestAUserWithPatternsMayAskTheDate`, and `test/faults/import/import_trusts_one_slow_clock.py`.
 
 **What did not work.** The script first declared a random key, which a user with patterns of keys may not name. A model that tested the fix found that (`test/faults/import/user_with_patterns_cannot_import.py`).

@@ -10,4 +10,4 @@
 
 The same model showed that, amid an upgrade, such a cut made a small user's restore go in steps that no fence hid (`small_user_is_half_restored_amid_an_upgrade.py`, its only test). A large write is now never given up until fences exist.
 
-**Test.** `TestALargeWriteIsGivenUpOnlyOnceItCannotRun`.
+**Test.** `TestALargeWriteIsGivenUpOnlyOnceItCannotRun` and `TestWithoutFencesAUserWhoFitsInOneWriteIsNeverWrittenInSteps`.

@@ -8,4 +8,4 @@
 
 **The fix.** A replica on a node with `[backup]` begins with a hold on all of its log, which the first real one replaces. Like any other, it lasts 12 hours, within `kept_log`.
 
-**Test.** `TestASilentReaderGivesWayButNotTheBackupThatIsPresumed` has the hold. Only the script shows that a node sets it.
+**Test.** `TestASilentReaderGivesWayButNotTheBackupThatIsPresumed` and `TestRestartedNodesKeepTheirLogsForABackupThatSaysNothing`.

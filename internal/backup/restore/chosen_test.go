@@ -8,10 +8,14 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/redis/go-redis/v9"
 
 	"github.com/homestead-db/homestead/internal/redis/command"
+	"github.com/homestead-db/homestead/internal/redis/resp"
+	"github.com/homestead-db/homestead/internal/storage/store"
 	"github.com/homestead-db/homestead/internal/transfer/load"
 )
 
@@ -41,20 +45,57 @@ func TestALargeWriteIsGivenUpOnlyOnceItCannotRun(t *testing.T) {
 				_, _ = io.WriteString(conn, reply)
 			}
 		}
-		server, err := load.Dial(t.Context(), redis.Options{Addr: "mock", DisableIdentity: true, Dialer: func(context.Context, string, string) (net.Conn, error) {
-			near, far := net.Pipe()
-			go serve(far)
-			return near, nil
-		}})
-		if err != nil {
-			t.Fatal(err)
-		}
-		defer func() { _ = server.Close() }()
+		server := dialMock(t, serve)
 		u := &user{name: []byte("ann")}
 		write := once(u, u.step(1, command.LoadPut, []byte("large")))
-		err = new(job).newSender(t.Context()).tryLarge(attempt, server, u, write).Err()
+		err := new(job).newSender(t.Context()).tryLarge(attempt, server, u, write).Err()
 		if _, usedUp := ran.Load(write[3]); !usedUp || errors.Is(err, errTooSlow) == arrives || arrives && err != nil {
 			t.Errorf("a write that has arrived (%t) gives %v, and its id is used up: %t", arrives, err, usedUp)
 		}
 	}
+}
+
+func dialMock(t *testing.T, serve func(net.Conn)) *load.Server {
+	server, err := load.Dial(t.Context(), redis.Options{Addr: "mock", DisableIdentity: true, Dialer: func(context.Context, string, string) (net.Conn, error) {
+		near, far := net.Pipe()
+		go serve(far)
+		return near, nil
+	}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = server.Close() })
+	return server
+}
+
+func TestWithoutFencesAUserWhoFitsInOneWriteIsNeverWrittenInSteps(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		began, writes := time.Now(), 0
+		server := dialMock(t, func(conn net.Conn) {
+			var request []byte
+			for buf := make([]byte, 1<<20); ; {
+				n, err := conn.Read(buf)
+				if request = append(request, buf[:n]...); err != nil {
+					return
+				} else if _, size, _ := resp.ParseReply(request); size == 0 {
+					continue
+				}
+				reply := "$0\r\n\r\n"
+				if strings.Contains(string(request), "hello") {
+					reply = "-ERR unknown command\r\n"
+				} else if len(request) > pieceBytes && time.Since(began) < 2*largeWriteTime {
+					reply = "-TRYAGAIN: the link is busy\r\n"
+				} else if strings.Contains(string(request), "HS.DO") {
+					writes++
+				}
+				request = nil
+				_, _ = io.WriteString(conn, reply)
+			}
+		})
+		half := store.Write{Space: store.Records, Key: []byte("hashann"), Value: make([]byte, pieceBytes/2+1)}
+		s := (&job{Options: Options{Replace: true}}).newSender(t.Context())
+		if err := errors.Join(s.replace(server, &user{name: []byte("ann"), Load: command.Load{Writes: []store.Write{half, half}}}), s.flush()); err != nil || writes != 1 {
+			t.Errorf("it takes %d writes (%v)", writes, err)
+		}
+	})
 }

@@ -2,10 +2,13 @@ package load
 
 import (
 	"context"
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/redis/go-redis/v9"
+
+	"github.com/homestead-db/homestead/internal/redis/command"
 )
 
 // A lonelyNode answers TIME from its own wrong clock, and a script with the cluster's date.
@@ -38,5 +41,15 @@ func TestAHomesteadsDateIsNotOneNodesClock(t *testing.T) {
 	}
 	if got := s.Clock().Earliest(); got < date.UnixMilli() {
 		t.Errorf("the date is %v, want %v", time.UnixMilli(got), date)
+	}
+}
+
+func TestAUserWithPatternsMayAskTheDate(t *testing.T) {
+	var words [][]byte
+	for _, word := range dateCommand() {
+		words = append(words, fmt.Append(nil, word))
+	}
+	if err := (command.KeyPatterns{[]byte("cart:*")}).Check(command.Lookup(words[0]), words); err != nil {
+		t.Error(err)
 	}
 }

@@ -12,12 +12,13 @@ with tempfile.TemporaryDirectory() as folder, real(shards=1, regions=("west", "e
         need(old.run("west-1", "backup", "create", "--to", url)[0] == 0, "the trial is void: no backup")
     words = "restore", "--from", url, "--addr", c.addr("west-1")
     balance = lambda: str(c.conn("west-1")("GET", "balance:{west/seller}"))
+    fenced = lambda: "FENCED" in str(c.conn("west-1")("HS.LOAD", "{west/seller}", 0, 0, "expect", ""))  # the seller's own, beside the cluster's
     with subprocess.Popen([c.binary, *words]) as first:
-        while first.poll() is None and "being restored" not in balance():
+        while first.poll() is None and not fenced():
             time.sleep(0.005)
         first.send_signal(signal.SIGINT)
     time.sleep(max(0, end + 3 - time.time()))
-    need("being restored" in balance(), "the trial is void: the restore was too quick")
+    need(fenced() and "being restored" in balance(), "the trial is void: the restore was too quick")
     print(said(done := tool(c, *words)))
     need(done.returncode == 0, "the restore could not be resumed")
     need(c.wait(lambda: balance() == "100", 10), f"the restore has finished, and the seller still gets {balance()}\n{c.run('west-1', 'status')[1]}")
