@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/redis/go-redis/v9"
+
 	"github.com/homestead-db/homestead/internal/lab/dev"
 	"github.com/homestead-db/homestead/internal/lab/dev/devtest"
 )
@@ -25,10 +27,13 @@ func TestAResumedRestoreKeepsHomesAndPinsAndNoErasedUser(t *testing.T) {
 	create := func() {
 		old.expectTool(true, "has every write", "backup", "create", "--to", url, "--addr", old.addrIn(usWest))
 	}
+	order := []any{"HS.DO", "{late}", "ONCE", "order", "RUN", 2, "INCR", "{late}"}
+	old.surely(usWest, order...)
 	create()
 
 	w := open(t, devtest.Start(t, dev.Options{Shards: 1, Workload: twoNearRegions()}).ManifestPath())
 	restore := []string{"restore", "--from", url, "--addr", w.addrIn(usWest)}
+	w.surely(usWest, "HS.ERASE", "{late}") // which the backup never learns
 	w.expectTool(true, "not finished", append(restore, "--shards", "0")...)
 	w.surely(usWest, "HSET", "homestead:restore", "run 1", "killed")
 	w.expectTool(false, "killed", restore...)
@@ -39,6 +44,8 @@ func TestAResumedRestoreKeepsHomesAndPinsAndNoErasedUser(t *testing.T) {
 	}
 	create()
 	w.expectTool(true, "Restored", append(restore, "--others-stopped")...)
+	w.awaitText("true", func() string { return fmt.Sprint(redis.HasErrorPrefix(w.do(usWest, order...).Err(), "ERASED")) })
+	w.expectAll(usWest, "strong", nil, "{late}")
 	for tag, place := range places {
 		if got := w.strongly(usWest, tag, []any{"GET", tag}); (got == "[kettle]") != (place != "") {
 			t.Errorf("%s reads %s", tag, got)
@@ -127,7 +134,9 @@ func TestARestoreLiftsAFenceAlthoughItsKeysHaveExpired(t *testing.T) {
 	w.expectTool(true, "has every write", create...)
 	restore := []string{"restore", "--from", url, "--addr", w.addrIn(usWest), "--match", "offer:*", "--replace", "--at", moment.Format(time.RFC3339Nano)}
 	for _, words := range [][]string{restore, append(restore, "--partition", "ann")} {
-		w.expectTool(false, "nothing was restored", words...)
+		w.surely(usWest, "SET", "offer:{ann}", "mistake")
+		w.expectTool(true, "Restored 0 keys of 1 partition", words...)
+		w.expectAll(usWest, "strong", nil, "offer:{ann}")
 		w.surely(usWest, "HS.LOAD", "ann", 7, 0, "fence", "offer:*")
 		w.expectTool(true, "Restored 0 keys of 1 partition", words...)
 		if got := w.strongly(usWest, "{ann}", []any{"GET", "balance:{ann}"}); got != "[100]" {

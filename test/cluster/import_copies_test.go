@@ -1,10 +1,12 @@
 package cluster
 
 import (
+	"net"
 	"testing"
 
 	"github.com/redis/go-redis/v9"
 
+	"github.com/homestead-db/homestead/internal/lab/valkeytest"
 	"github.com/homestead-db/homestead/internal/redis/rdb"
 	"github.com/homestead-db/homestead/internal/transfer/load"
 )
@@ -89,6 +91,31 @@ func TestAnImportUndoesNoChangeToItsCopies(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestAnImportKnowsItsSource(t *testing.T) {
+	w := startForImports(t)
+
+	w.runMove("with only the rights that the manual lists", func(m *move) {
+		m.there("SET", "listed", 1)
+		m.there("ACL", "SETUSER", "default", "-@all", "+scan", "+dump", "+pexpiretime", "+info", "+time", "+client|tracking")
+		m.follow().cutOver().expect(true, equals)
+	})
+
+	w.runMove("a primary that has yet to hear of its successor", func(m *move) {
+		host, port, _ := net.SplitHostPort(m.source.Addr)
+		replica := valkeytest.Start(m, "--replicaof", host, port)
+		m.there("SET", "succeeded", 1)
+		m.awaitText("keys=1", replica, "INFO", "keyspace")
+		run := m.follow()
+		m.must(replica.SlaveOf(m.Context(), "NO", "ONE").Err())
+		m.awaitText("connected_slaves:0", m.source, "INFO", "replication")
+		m.must(replica.Incr(m.Context(), "succeeded").Err())
+		run.cutOver().await("has become a primary")
+		m.there("REPLICAOF", host, replica.Addr[len(host)+1:])
+		run.expect(true, equals)
+		m.expectHere(2, "GET", "succeeded")
+	}, "--repl-diskless-sync-delay", "0")
 }
 
 func (m *move) dialCluster() (_ *load.Server, read func(key string) *load.Item) {

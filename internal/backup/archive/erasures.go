@@ -173,16 +173,22 @@ func (e *erasure) without(effects []byte) (_ []byte, dropped bool) {
 	for w := range store.Writes(effects) {
 		if _, at, erased := erasureIn(w); erased && at >= e.atMillis {
 			return effects, false
-		} else if w.Space == store.Outcomes && !once.IsMarker(w.Key) {
-			w.Value = once.Redacted(w.Value)
-			left = store.AppendPut(left, w)
-		} else if command.IsOfSends(w) {
+		} else if w, outlasts := AfterErasure(w); outlasts {
 			left = store.AppendPut(left, w)
 		} else if _, isKey := command.UserKey(w.Space, w.Key); isKey {
 			dropped = true
 		}
 	}
 	return left, dropped
+}
+
+// AfterErasure returns what is left of something that an erased partition had stored, if anything.
+func AfterErasure(w store.Write) (_ store.Write, outlasts bool) {
+	if w.Space == store.Outcomes && !once.IsMarker(w.Key) {
+		w.Value = once.Redacted(w.Value)
+		return w, true
+	}
+	return w, command.IsOfSends(w)
 }
 
 // notesErasure reports whether the lists have a partition's tombstone, if it has one.

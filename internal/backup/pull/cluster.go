@@ -72,6 +72,9 @@ func Dial(ctx context.Context, options redis.Options, bytesPerSecond int64) (*Cl
 	options.PoolSize, options.DialTimeout = 64, readTimeout
 	c := &Cluster{options: options, bytesPerSecond: bytesPerSecond, nodes: map[string]*remote{}}
 	layout, err := c.askLayout(ctx, options.Addr)
+	if err == nil && layout.Founding != "" && layout.Format < wire.Newest {
+		layout, err = c.askNearestNode(ctx, layout)
+	}
 	switch {
 	case err != nil:
 	case layout.Founding == "":
@@ -91,6 +94,18 @@ func Dial(ctx context.Context, options redis.Options, bytesPerSecond int64) (*Cl
 	}
 	c.Close()
 	return nil, err
+}
+
+// askNearestNode is for the format, of which a gateway of an earlier release never learns.
+func (c *Cluster) askNearestNode(ctx context.Context, given *Layout) (_ *Layout, err error) {
+	for _, i := range slices.Concat(given.Replicas[:min(1, len(given.Replicas))]...) {
+		var layout *Layout
+		if layout, err = c.askLayout(ctx, given.Nodes[i].Addr); err == nil && layout.Same(&given.Origin) {
+			given.Format = max(given.Format, layout.Format)
+			return given, nil
+		}
+	}
+	return nil, errors.Join(errors.New("none of the nodes that it names tells the cluster's format"), err)
 }
 
 // findDate believes no single machine's clock.

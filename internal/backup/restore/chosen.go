@@ -52,18 +52,11 @@ func (j *job) restoreChosen(ctx context.Context, a *archive.Archive) error {
 			u := j.userOf(p)
 			if j.count(func(r *Result) { r.Lost += int64(u.Lost) }); p.Fenced() {
 				j.count(func(r *Result) { r.notePartial(p) })
-			} else if u.Keys > 0 {
+			} else if u.Keys > 0 || j.hasOnlyExpired(p) {
 				region, _ := j.moment.Home(p)
 				return s.replace(j.serverFor(region), u)
 			} else if p.Erased {
 				j.count(func(r *Result) { r.Erased++ })
-			} else if j.mayBeFenced(p) {
-				return s.send(j.near, u.name, u.step(0, command.LoadExpect, nil), func(reply *redis.Cmd) error {
-					if !redis.HasErrorPrefix(reply.Err(), command.LoadFencedCode) {
-						return unlessErased(reply)
-					}
-					return s.settle(u, s.replaceInSteps(j.near, u))
-				})
 			}
 			return nil
 		})
@@ -75,10 +68,9 @@ func (j *job) restoreChosen(ctx context.Context, a *archive.Archive) error {
 	return err
 }
 
-// mayBeFenced reports whether a user without keys had some that have since expired. An earlier
-// run may have been killed amid those, and only this one can then lift its fence.
-func (j *job) mayBeFenced(p *archive.Partition) bool {
-	return j.Replace && j.fences && command.Loadable(p.Effects, j.Pattern, 0).Keys > 0
+// hasOnlyExpired reports whether a user without keys had some at the moment, and so is to be replaced all the same.
+func (j *job) hasOnlyExpired(p *archive.Partition) bool {
+	return j.Replace && command.Loadable(p.Effects, j.Pattern, j.moment.Date.Time().UnixMilli()).Keys > 0
 }
 
 // verifyChosen also refuses a name that the backup has nothing for, which is likely a mistake.
@@ -88,13 +80,9 @@ func (j *job) verifyChosen(ctx context.Context, shards []topology.Shard) error {
 		causes[string(name)] = "the backup has no chosen key of partition %.64q at that moment, or all have expired since"
 	}
 	err := j.verify(ctx, shards, func(p *archive.Partition) {
-		u := j.userOf(p)
-		due, doubted := u.Keys > 0, u.Keys == 0 && j.mayBeFenced(p)
-		if doubted && len(j.Partitions) > 0 {
-			due = do(ctx, j.near, u.step(0, command.LoadExpect, nil)...).Err() != nil
-		}
+		due := j.userOf(p).Keys > 0 || j.hasOnlyExpired(p)
 		j.count(func(*Result) {
-			if found = found || due || doubted; due {
+			if found = found || due; due {
 				delete(causes, string(p.Name))
 			} else if _, named := causes[string(p.Name)]; named && p.Erased {
 				causes[string(p.Name)] = "partition %.64q has been erased since that moment"
@@ -159,6 +147,7 @@ func (s *sender) replace(to *load.Server, u *user) error {
 	if len(pieces) > 1 {
 		return s.settle(u, s.replaceInSteps(to, u))
 	}
+	pieces = append(pieces, piece{}) // as there may be nothing to put
 	write := s.write(u, 0, s.makeRoom(u), u.step(mathrand.Uint64(), s.putStep(), pieces[0].effects))
 	judge := func(reply *redis.Cmd) error {
 		err := reply.Err()

@@ -71,31 +71,51 @@ func dialMock(t *testing.T, serve func(net.Conn)) *load.Server {
 func TestWithoutFencesAUserWhoFitsInOneWriteIsNeverWrittenInSteps(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		began, writes := time.Now(), 0
-		server := dialMock(t, func(conn net.Conn) {
-			var request []byte
-			for buf := make([]byte, 1<<20); ; {
-				n, err := conn.Read(buf)
-				if request = append(request, buf[:n]...); err != nil {
-					return
-				} else if _, size, _ := resp.ParseReply(request); size == 0 {
-					continue
-				}
-				reply := "$0\r\n\r\n"
-				if strings.Contains(string(request), "hello") {
-					reply = "-ERR unknown command\r\n"
-				} else if len(request) > pieceBytes && time.Since(began) < 2*largeWriteTime {
-					reply = "-TRYAGAIN: the link is busy\r\n"
-				} else if strings.Contains(string(request), "HS.DO") {
-					writes++
-				}
-				request = nil
-				_, _ = io.WriteString(conn, reply)
+		server := dialMock(t, answerWrites(func(request []byte) string {
+			if len(request) > pieceBytes && time.Since(began) < 2*largeWriteTime {
+				return "-TRYAGAIN: the link is busy"
 			}
-		})
+			writes++
+			return "+OK"
+		}))
 		half := store.Write{Space: store.Records, Key: []byte("hashann"), Value: make([]byte, pieceBytes/2+1)}
 		s := (&job{Options: Options{Replace: true}}).newSender(t.Context())
 		if err := errors.Join(s.replace(server, &user{name: []byte("ann"), Load: command.Load{Writes: []store.Write{half, half}}}), s.flush()); err != nil || writes != 1 {
 			t.Errorf("it takes %d writes (%v)", writes, err)
+		}
+	})
+}
+
+// answerWrites serves a connection, and has a function answer each HS.DO.
+func answerWrites(answer func(request []byte) string) func(net.Conn) {
+	return func(conn net.Conn) {
+		var request []byte
+		for buf := make([]byte, 1<<20); ; {
+			n, err := conn.Read(buf)
+			if request = append(request, buf[:n]...); err != nil {
+				return
+			} else if _, size, _ := resp.ParseReply(request); size == 0 {
+				continue
+			}
+			reply := "+"
+			if strings.Contains(string(request), "hello") {
+				reply = "-ERR unknown command"
+			} else if strings.Contains(string(request), "HS.DO") {
+				reply = answer(request)
+			}
+			request = nil
+			_, _ = io.WriteString(conn, reply+"\r\n")
+		}
+	}
+}
+
+func TestAUserIsRestoredAlthoughTheirFormerHomeIsCutOff(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		home := dialMock(t, answerWrites(func([]byte) string { return "-TRYAGAIN: this region is cut off from the others" }))
+		home.FallBackOn(dialMock(t, answerWrites(func([]byte) string { return "+OK" })))
+		s := new(job).newSender(t.Context())
+		if err := errors.Join(s.replace(home, &user{name: []byte("ann")}), s.flush()); err != nil {
+			t.Error(err)
 		}
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sync"
 
 	"github.com/redis/go-redis/v9"
 
@@ -67,11 +68,38 @@ func (s *sender) put(p *archive.Partition, nonce uint64, resumes bool) error {
 	} else if s.cluster.Has(region) && u.Keys > 0 && !s.isNamedHome(u.name, region) {
 		last = append(last, load.Command{"HS.MOVE", u.name, region})
 	}
-	err := s.sendStages(s.serverFor(region), u.name, append(stages, first, closing, last))
+	err := s.sendStages(s.serverFor(region), u.name, append(stages, first, closing, last), s.judgeOf(u))
 	if err == nil && (len(s.later) >= maxWaiting*load.Workers || s.waitingBytes >= maxWaitingBytes) {
 		return s.flush()
 	}
 	return err
+}
+
+// judgeOf returns that of a user's writes. If the cluster has erased them, it stores what must outlast that.
+func (s *sender) judgeOf(u *user) load.Judge {
+	unkeyed, keys := slices.Clone(u.Writes[:u.Unkeyed]), int64(u.Keys)
+	left := &user{name: u.name, Load: command.Load{ErasedAt: math.MaxInt64}, lease: u.lease}
+	putLeft := sync.OnceValue(func() error {
+		if keys > 0 {
+			s.count(func(r *Result) { r.Keys, r.Users, r.Erased = r.Keys-keys, r.Users-1, r.Erased+1 })
+		}
+		for _, w := range unkeyed {
+			if w, outlasts := archive.AfterErasure(w); outlasts {
+				left.Writes = append(left.Writes, w)
+			}
+		}
+		var writes []load.Command
+		for _, piece := range left.pieces(pieceBytes, pieceWrites) {
+			writes = append(writes, left.step(0, command.LoadPut, piece.effects))
+		}
+		return s.near.RunAll(s.ctx, writes)
+	})
+	return func(reply *redis.Cmd) error {
+		if redis.HasErrorPrefix(reply.Err(), command.LoadErasedCode) {
+			return putLeft()
+		}
+		return unlessErased(reply)
+	}
 }
 
 // isNamedHome reports whether a partition is at home in a region by its name alone.
@@ -81,17 +109,17 @@ func (j *job) isNamedHome(name []byte, region string) bool {
 }
 
 // sendStages sends each stage's writes once all of the last one's have been answered.
-func (s *sender) sendStages(to *load.Server, name []byte, stages [][]load.Command) error {
+func (s *sender) sendStages(to *load.Server, name []byte, stages [][]load.Command, judge load.Judge) error {
 	if stages = slices.DeleteFunc(stages, func(writes []load.Command) bool { return len(writes) == 0 }); len(stages) == 0 {
 		return nil
 	}
 	for i, write := range stages[0] {
-		if err := s.send(to, binary.AppendUvarint(slices.Clone(name), uint64(i)), write, unlessErased); err != nil {
+		if err := s.send(to, binary.AppendUvarint(slices.Clone(name), uint64(i)), write, judge); err != nil {
 			return err
 		}
 	}
 	if len(stages) > 1 {
-		s.later = append(s.later, func() error { return s.sendStages(to, name, stages[1:]) })
+		s.later = append(s.later, func() error { return s.sendStages(to, name, stages[1:], judge) })
 	}
 	return nil
 }

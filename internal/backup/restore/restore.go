@@ -113,6 +113,8 @@ func Run(ctx context.Context, a *archive.Archive, target redis.Options, o Option
 	j.near.OnAbandoned(j.noteAbandoned)
 	whole := len(o.Partitions) == 0 && o.Pattern == nil
 	switch {
+	case j.fences && j.near.Format() < fencesFormat:
+		err = fmt.Errorf("%s does not know the cluster's format; give a node of this release as --addr", target.Addr)
 	case whole && o.Replace:
 		err = errors.New("--replace needs --partition or --match: a whole restore only fills a new cluster")
 	case whole:
@@ -124,6 +126,9 @@ func Run(ctx context.Context, a *archive.Archive, target redis.Options, o Option
 		err = fmt.Errorf("the backup is of another cluster (%.64q, founding %.64q); if you mean that, add --other-cluster", a.Cluster, a.Founding)
 	default:
 		j.dialHomes(ctx, cluster, target)
+		for _, home := range j.homes {
+			home.FallBackOn(j.near)
+		}
 		err = j.restoreChosen(ctx, a)
 	}
 	if j.release != nil && (!j.resumable || err == nil && j.result.Unfinished == 0) {

@@ -120,10 +120,11 @@ func (r *Runner) holdsFence(nonce uint64) bool { return r.report.Fence>>32 == fe
 func (r *Runner) loadFence(nonce uint64, pattern []byte) error {
 	old, fence := r.report.Fence, fenceOf(nonce, pattern)
 	if old != 0 && !r.holdsFence(nonce) {
-		if uint32(old) != uint32(fence) && string(pattern) != "*" {
+		if string(pattern) == "*" { // or else a key that stays may be listed, if two runs have loaded it
+			r.dropLoading()
+		} else if uint32(old) != uint32(fence) {
 			return errLoadUnfinished
 		}
-		r.dropLoading()
 	}
 	r.report.Fence = fence
 	return r.ok()

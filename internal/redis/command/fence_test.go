@@ -96,3 +96,18 @@ func TestAScanPassesOverNoFencedPartition(t *testing.T) {
 	h.step(program(Atomic, "hs.load {p} 3 0 unfence -"))
 	expect(all, false)
 }
+
+func TestATakeoverDropsNoMembersOfAKeyThatStays(t *testing.T) {
+	h, source := newHome(t), newHome(t)
+	for i := range 30 {
+		source.words("HSET", "{p}hash", fmt.Sprint(i), strings.Repeat("kettle", 500))
+	}
+	for _, piece := range append(source.loadable(), source.loadable()[0]) { // as a second run does, and is stopped
+		h.words("HS.LOAD", "{p}", "3", "0", LoadPut, piece)
+	}
+	h.step(program(Atomic, "hs.load {p} 5 0 fence {p}other"))
+	h.step(program(Atomic, "hs.load {p} 7 0 fence {p}other; hs.load {p} 7 0 unfence -"))
+	if got := h.words("HGETALL", "{p}hash"); got != source.words("HGETALL", "{p}hash") {
+		t.Errorf("the hash reads %.80q", got)
+	}
+}

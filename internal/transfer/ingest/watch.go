@@ -171,7 +171,7 @@ func (l *link) read(ctx context.Context, notice func(string)) error {
 // catchUp pings twice, as a server sends notices at the end of a round of its clients, which may be after that round's replies.
 func (w *watch) catchUp() error {
 	for _, l := range slices.Concat(w.links, w.links) {
-		if err := w.ask(l, "PING"); err != nil {
+		if err := w.ask(l, "PING"); err != nil && !redis.HasErrorPrefix(err, "NOPERM") { // which comes in its place, too
 			w.lose(err)
 		}
 	}

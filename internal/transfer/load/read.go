@@ -45,10 +45,7 @@ func (item *Item) Exists() bool { return item.Type != 0 || item.Lacks != "" }
 
 const versionCommand = "HS.VERSION"
 
-func (s *Server) tellsVersions() bool {
-	format, _ := strconv.Atoi(s.Info["cluster_format"])
-	return s.IsHomestead() && format >= 7
-}
+func (s *Server) tellsVersions() bool { return s.Format() >= 7 }
 
 // Read returns some keys, of any type and size. It needs an earlier Survey.
 func (s *Server) Read(ctx context.Context, keys [][]byte) ([]*Item, error) {

@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/url"
 	"strconv"
+	"strings"
 
 	"github.com/redis/go-redis/v9"
 )
@@ -56,4 +58,35 @@ func (s *Server) awaitPrimary(ctx context.Context) error {
 		}
 	}
 	return err
+}
+
+// requireNoSuccessor asks the replicas that a primary has lost. Sentinel promotes one some seconds before it tells the primary.
+func (s *Server) requireNoSuccessor(ctx context.Context, info map[string]string) error {
+	linked := map[string]bool{}
+	for i := 0; info[fmt.Sprint("slave", i)] != ""; i++ {
+		replica, _ := url.ParseQuery(strings.ReplaceAll(info[fmt.Sprint("slave", i)], ",", "&")) // which the server wrote
+		addr := net.JoinHostPort(replica.Get("ip"), replica.Get("port"))
+		linked[addr] = true
+		s.replicas.Store(addr, nil)
+	}
+	for addr := range s.replicas.Range {
+		o := s.Options
+		if o.Addr = addr.(string); linked[o.Addr] {
+			continue
+		} else if succeeds(ctx, o, info["master_replid"]) {
+			return fmt.Errorf("its replica %s has become a primary, and may be taking the writes", o.Addr)
+		}
+		s.replicas.Delete(addr)
+	}
+	return nil
+}
+
+// succeeds reports whether a server answers, and is a primary that has gone on from some history.
+func succeeds(ctx context.Context, o redis.Options, history string) bool {
+	ctx, cancel := context.WithTimeout(ctx, surveyTime)
+	defer cancel()
+	node := redis.NewClient(&o)
+	defer func() { _ = node.Close() }()
+	info := node.InfoMap(ctx, "replication")
+	return info.Item("Replication", "role") == "master" && info.Item("Replication", "master_replid2") == history
 }

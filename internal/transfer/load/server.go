@@ -7,7 +7,9 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -36,22 +38,26 @@ type Server struct {
 	nodes []*redis.Client
 	turn  atomic.Uint32
 	clock atomic.Pointer[Clock]
+
+	detour detour
+	// replicas has the addresses of those that a standalone primary has been seen to have.
+	replicas sync.Map
 }
 
 // Dial connects to a server, and to its peers if it is part of a cluster.
 func Dial(ctx context.Context, o redis.Options) (*Server, error) {
-	// Homestead slows a client of this name down, where it would refuse another.
-	o.ClientName, o.Protocol, o.MaxRetries, o.DialerRetries = "patient", 2, -1, 1
+	o.Protocol, o.MaxRetries, o.DialerRetries = 2, -1, 1
 	o.ReadTimeout, o.WriteTimeout, o.PoolSize, o.ContextTimeoutEnabled = time.Minute, time.Minute, 2*Workers, true
-	s := &Server{Options: o, Info: map[string]string{}, seed: redis.NewClient(&o)}
-	s.nodes = []*redis.Client{s.seed}
-	for _, section := range []string{"server", "cluster"} {
-		text, err := s.seed.Info(ctx, section).Result()
-		if err != nil {
-			return nil, errors.Join(fmt.Errorf("%s: %w", o.Addr, err), s.Close())
-		}
-		addFields(s.Info, text)
+	info, err := identify(ctx, o)
+	if err != nil {
+		return nil, err
 	}
+	s := &Server{Info: info}
+	if s.IsHomestead() { // which slows a client of this name down, where it would refuse another
+		o.ClientName = "patient"
+	}
+	s.Options, s.seed = o, redis.NewClient(new(o))
+	s.nodes = []*redis.Client{s.seed}
 	if s.Info["cluster_enabled"] == "1" {
 		s.cluster = redis.NewClusterClient(&redis.ClusterOptions{
 			Addrs: []string{o.Addr}, Username: o.Username, Password: o.Password, TLSConfig: o.TLSConfig, ClientName: o.ClientName,
@@ -65,11 +71,46 @@ func Dial(ctx context.Context, o redis.Options) (*Server, error) {
 	}
 	if s.IsHomestead() {
 		s.findNodes(ctx)
+		if o.Addr = s.newerNode(ctx); o.Addr != s.Options.Addr {
+			_ = s.Close()
+			return Dial(ctx, o)
+		}
 		if !strings.HasSuffix(o.Addr, ":"+s.Info["tcp_port"]) { // so it may be a cluster port, where a node counts only its own keys
 			s.turn.Store(1)
 		}
 	}
 	return s, nil
+}
+
+func identify(ctx context.Context, o redis.Options) (map[string]string, error) {
+	client, info := redis.NewClient(&o), map[string]string{}
+	defer func() { _ = client.Close() }()
+	for _, section := range []string{"server", "cluster"} {
+		text, err := client.Info(ctx, section).Result()
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", o.Addr, err)
+		}
+		addFields(info, text)
+	}
+	return info, nil
+}
+
+// newerNode returns the address to use, as a gateway of v0.7.0 knows neither the cluster's format nor its commands.
+func (s *Server) newerNode(ctx context.Context) string {
+	for i := 1; i < len(s.nodes) && s.Format() == 0; i++ {
+		if info := s.nodes[i].InfoMap(ctx, "cluster"); info.Item("Cluster", "cluster_format") != "" {
+			return s.nodes[i].Options().Addr
+		} else if info.Err() == nil {
+			break
+		}
+	}
+	return s.Options.Addr
+}
+
+// Format returns the one that a Homestead writes in, or zero if it is of v0.7.0, or no Homestead.
+func (s *Server) Format() int {
+	format, _ := strconv.Atoi(s.Info["cluster_format"])
+	return format
 }
 
 // addFields adds those of a reply to INFO.
@@ -119,9 +160,10 @@ func (s *Server) Run(ctx context.Context, commands []Command) ([]*redis.Cmd, err
 	}
 	var b backoff
 	for len(open) > 0 {
-		pipe := s.seed.Pipeline()
-		if s.cluster != nil {
-			pipe = s.cluster.Pipeline()
+		way := s.way()
+		pipe := way.seed.Pipeline()
+		if way.cluster != nil {
+			pipe = way.cluster.Pipeline()
 		}
 		for _, i := range open {
 			replies[i] = redis.NewCmd(ctx, commands[i]...)
@@ -135,11 +177,13 @@ func (s *Server) Run(ctx context.Context, commands []Command) ([]*redis.Cmd, err
 		} else if len(open) < sent {
 			b = backoff{}
 		}
-		if s.cluster != nil {
-			s.cluster.ReloadState(ctx)
+		if way.cluster != nil {
+			way.cluster.ReloadState(ctx)
 		}
 		if err := b.wait(ctx, replies[open[0]].Err()); err != nil {
 			return nil, err
+		} else if way == s {
+			s.detour.note(replies[open[0]].Err(), b.since)
 		}
 	}
 	return replies, nil

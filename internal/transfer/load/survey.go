@@ -90,6 +90,8 @@ func (s *Server) survey(ctx context.Context) ([]*Part, error) {
 	p, err := describe(ctx, s.seed, false)
 	if err == nil && p.info["role"] == "slave" {
 		err = s.awaitPrimary(ctx)
+	} else if err == nil {
+		err = s.requireNoSuccessor(ctx, p.info)
 	}
 	return []*Part{p}, err
 }
