@@ -17,6 +17,7 @@ import (
 	"github.com/homestead-db/homestead/internal/backup/archive"
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/stream"
+	"github.com/homestead-db/homestead/internal/redis/command"
 	"github.com/homestead-db/homestead/internal/redis/event"
 	"github.com/homestead-db/homestead/internal/transfer/load"
 )
@@ -172,6 +173,8 @@ func (j *job) fillAll(ctx context.Context, a *archive.Archive) error {
 	}
 	if errors.Is(err, errRevoked) {
 		return err
+	} else if redis.HasErrorPrefix(err, command.LoadLiftedCode) {
+		return errUnfenced
 	} else if err != nil {
 		return fmt.Errorf("%w; the same command goes on from here", err)
 	} else if left > 0 && note[planField] != "" { // or else another machine has found it finished

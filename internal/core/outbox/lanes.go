@@ -30,9 +30,12 @@ func (k *knowledge) outdated(id lane.ID) bool {
 	return k.catalogs[id].Version < latest.Version && (k.hasFeeds() || latest.Fence != event.NeverRaised)
 }
 
-// NewestFeed returns the last in the latest catalog of any lane, or zero.
+// NewestFeed returns the last in the latest catalog of any lane, or zero. While a lane is fenced, it returns that catalog's
+// version, or a restore could write to a partition that has come from a lane which serves clients.
 func (r *Relay) NewestFeed() event.FeedID {
-	if all := r.feeds().Feeds; len(all) > 0 {
+	if fenced, _ := r.FencedLanes(); fenced != 0 {
+		return event.FeedID(r.feeds().Version)
+	} else if all := r.feeds().Feeds; len(all) > 0 {
 		return all[len(all)-1].ID
 	}
 	return 0

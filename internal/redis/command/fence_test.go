@@ -69,6 +69,7 @@ func TestAStepThatClearsIsBoundedInBytes(t *testing.T) {
 
 func TestALateStepLeavesItsOnceIDForTheRetry(t *testing.T) {
 	h := newHome(t)
+	h.env.Fenced = true
 	for _, deadline := range []int64{h.env.NowMillis - 1, h.env.NowMillis + 20_000} {
 		p := program(Atomic, fmt.Sprint("hs.load {p} 3 0 fence * ", deadline))
 		p.Once = []byte("restore 3")
@@ -110,4 +111,11 @@ func TestATakeoverDropsNoMembersOfAKeyThatStays(t *testing.T) {
 	if got := h.words("HGETALL", "{p}hash"); got != source.words("HGETALL", "{p}hash") {
 		t.Errorf("the hash reads %.80q", got)
 	}
+}
+
+func TestAWholeRestoreWritesOnlyBehindTheClustersFence(t *testing.T) {
+	h := newHome(t)
+	h.check("set {p}a 1", "+OK")
+	h.check(fmt.Sprint("hs.load {p} 3 0 clear * ", h.env.NowMillis+20_000), "-"+LoadLiftedCode+"…")
+	h.check("exists {p}a", ":1")
 }

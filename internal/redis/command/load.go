@@ -17,6 +17,7 @@ import (
 // is how a restore writes a partition. It takes the records as another cluster stored them, so it need know
 // no type of value. A value's members get a new id, from the nonce, since an id that has been dropped must never return.
 // It fails if the partition has been erased later than the backup knows, or if the deadline, in Unix milliseconds, has passed.
+// Only a whole restore gives a deadline, and its steps run only behind the cluster's fence.
 
 // The steps of HS.LOAD.
 const (
@@ -71,6 +72,8 @@ func load(r *Runner, args [][]byte) error {
 	switch step, data := args[4], args[5]; {
 	case badNonce != nil || !ok || len(args) > 7:
 		return errLoadMalformed
+	case hasDeadline && !r.env.Fenced:
+		return errLoadLifted
 	case hasDeadline && r.latest() > deadline:
 		r.lapsed = true
 		return errLoadLate
