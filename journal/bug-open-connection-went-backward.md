@@ -14,6 +14,8 @@
 | Refuse it for good | No pool drops a connection for an error reply. |
 | Send the connection's date with each call, as a token does | It needs no format. But plain reads would take the slower path of sessions, and a gateway with a wrong clock would be refused for ever. |
 
+A model that tested this found that the session began anew as soon as the error was made. But an `MGET` replies with only the first of its parts' errors, and a `BLPOP` that timed out took it for news of a job. The session now ends only once the error is a reply.
+
 **Cost.** One to three bytes in each answer within a region, and two for each shard in a connection's memory. After such an order, each connection that had used those shards gets one error. A write is not refused, as it has run by the time its answer shows the branch. A pool's new connections have seen nothing, and are told nothing.
 
-**Tests.** `TestAConnectionIsToldOnceThatDataWasGivenUp`, `TestAnswersShowThatAnOrderHasGivenUpData` and `folders/open_connection_goes_backward.py`.
+**Tests.** `TestAConnectionIsToldOnceThatDataWasGivenUp`, `TestAConnectionIsToldOfGivenUpDataWhateverHidesItsFirstError`, `TestAnswersShowThatAnOrderHasGivenUpData`, and in `folders/`: `open_connection_goes_backward.py` and `connection_is_not_told_of_an_order.py`.

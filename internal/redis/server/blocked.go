@@ -74,7 +74,7 @@ func (c *conn) timeOut(name []byte, spec *command.Spec, args, condition [][]byte
 	program := k.Program
 	c.dispatch(shape{render: func(out []byte, result *call.Result) []byte {
 		switch ended = true; {
-		case result.Outcome != call.Answered:
+		case result.Outcome != call.Answered || string(result.Reply) == sessionEnded:
 			return appendResult(out, result)
 		case program.Unmet(result.Reply):
 			return resp.AppendNullArray(out, c.resp3)

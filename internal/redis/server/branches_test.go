@@ -56,3 +56,25 @@ func TestAConnectionIsToldOnceThatDataWasGivenUp(t *testing.T) {
 		}
 	}
 }
+
+func TestAConnectionIsToldOfGivenUpDataWhateverHidesItsFirstError(t *testing.T) {
+	b := new(branchingBackend)
+	p := startRig(t, func(o *Options, _ *limits) { b.fakeBackend, o.Backend = o.Backend.(*fakeBackend), b }).dial()
+	b.branch.Store(1)
+	p.play("SET a 1 -> OK\nSET b 1 -> OK")
+
+	b.branch.Add(1)
+	b.locked(func() { b.far, b.holding = true, true })
+	p.send("MGET a b")
+	parts := b.take(t, 2)
+	endAs(parts[0], call.Refused, "not yet")
+	b.answer(parts[1:])
+	p.expect("-…not yet")
+	b.locked(func() { b.far, b.holding = false, false })
+	p.play("MGET a b -> -BADTOKEN…")
+	p.play(`MGET a b -> ["1" "1"]`)
+
+	b.branch.Add(1)
+	p.play("BLPOP {a}jobs 0.01 -> -BADTOKEN…")
+	p.play(`GET a -> "1"`)
+}

@@ -42,5 +42,5 @@ func (c *conn) scatter(mode command.Mode, commands [][][]byte, asides []aside) e
 			return finishOne(out)
 		}})
 	}
-	return c.reply(finishOne(c.work.out))
+	return c.reply(c.told(finishOne(c.work.out)))
 }

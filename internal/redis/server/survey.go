@@ -58,7 +58,7 @@ func (c *conn) settleOverdue(step resp.Value) {
 	c.awaitCalls()
 	w := c.work
 	if failure != nil {
-		w.out = append(w.out, failure...)
+		w.out = c.told(append(w.out, failure...))
 		return
 	}
 	w.out = resp.AppendBulk(resp.AppendArray(w.out, 2), cursor.Bytes)
