@@ -232,7 +232,7 @@ func TestARunWaitsForWritesThatAFastClockHasDated(t *testing.T) {
 	defer c.meter.Stop()
 	c.shards = []*shardCreation{{creation: c}}
 	for _, end := range []stream.Date{began + skew, began + 2*skew} {
-		if c.shards[0].stored(&archive.Generation{From: began, End: archive.End{Date: end}}); (c.reached != 0) != (end > began+skew) {
+		if c.shards[0].stored(&archive.Generation{From: began, End: archive.End{Date: end}}, began); (c.reached != 0) != (end > began+skew) {
 			t.Errorf("%v after its start, the run has ended: %t", time.Duration(end-began), c.reached != 0)
 		}
 	}

@@ -78,6 +78,7 @@ func Create(ctx context.Context, cluster *pull.Cluster, a *archive.Archive, o Op
 			archive: a, source: cluster.Shard(s.number), every: o.Every, wanted: o.Wanted, turns: turns, observer: s,
 			hold: stream.Hold{Reader: o.Reader, For: holdTime}, passing: !o.Follow,
 		}
+		f.calendar.observe(c.began)
 		group.Go(func() error { return s.supervise(running, f) })
 	}
 	if err := group.Wait(); err != nil {
@@ -199,11 +200,11 @@ func (s *shardCreation) copied(bytes int, share float64) {
 	s.meter.SetTotal(int64(read * copies / max(shares, 1e-6)))
 }
 
-func (s *shardCreation) stored(g *archive.Generation) {
+func (s *shardCreation) stored(g *archive.Generation, from stream.Date) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.reported = *g
-	span := archive.Span{From: g.From, To: g.End.Date}
+	span := archive.Span{From: from, To: g.End.Date}
 	if s.reached == 0 && time.Duration(s.began-g.From) >= s.Every {
 		span = archive.Span{} // it is about to be copied again
 	}

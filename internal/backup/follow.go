@@ -5,6 +5,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -51,6 +52,7 @@ type follower struct {
 	copying       *copying
 	checking      *checking
 	keptAt        time.Time
+	calendar      calendar
 	// copyFailure will end the run at giveUpAt.
 	copyFailure error
 	giveUpAt    time.Time
@@ -62,9 +64,9 @@ type observer interface {
 	origin(ctx context.Context, regions int) archive.Origin
 	// goal is a date that someone is waiting for the archive to reach, or zero.
 	goal() stream.Date
-	// copied and stored are told of progress.
+	// copied and stored are told of progress. No write without a date hides the generation's moments from some date on.
 	copied(bytes int, share float64)
-	stored(g *archive.Generation)
+	stored(g *archive.Generation, from stream.Date)
 	// damaged is told why a new copy is made before its time.
 	damaged(cause error)
 	// copyFailed is told of that at once, though the log is followed for a while yet.
@@ -81,8 +83,7 @@ type tail struct {
 	bytes    int
 	read     archive.End
 	storedAt time.Time
-	// doubtedUntil is the first date that can bound its last write that has none. A segment waits for that, unless it is full.
-	doubtedUntil stream.Date
+	doubt    doubt
 	// regions are those that the archive is known to name, and sound says that the generation has passed a check.
 	regions int
 	sound   bool
@@ -132,8 +133,8 @@ func (f *follower) step(ctx context.Context) (wait time.Duration, err error) {
 		if wait, err = f.advance(ctx, t, f.goal()); errors.Is(err, pull.ErrGap) {
 			f.dropCurrent()
 			err = f.gap(ctx, err)
-		} else if err == nil && t.sound && t.read.Date > 0 {
-			f.stored(t.Generation)
+		} else if err == nil {
+			f.report()
 		}
 	}
 	if err == nil {
@@ -147,6 +148,13 @@ func (f *follower) step(ctx context.Context) (wait time.Duration, err error) {
 	return wait, err
 }
 
+// report tells the observer which moments the current generation has.
+func (f *follower) report() {
+	if t := f.current; t.sound && t.read.Date > 0 {
+		f.stored(t.Generation, max(t.From, t.doubt.clearFrom))
+	}
+}
+
 // advance reads once, stores what is due, and says how soon it wants to be called again.
 func (f *follower) advance(ctx context.Context, t *tail, goal stream.Date) (wait time.Duration, _ error) {
 	r, err := f.source.Read(ctx, t.read.Cursor)
@@ -157,16 +165,26 @@ func (f *follower) advance(ctx context.Context, t *tail, goal stream.Date) (wait
 	for i := range r.Entries {
 		e := &r.Entries[i]
 		if t.bytes += len(e.Effects); e.Date == 0 && len(e.Effects) > 0 {
-			t.doubtedUntil = t.read.Date + 1
+			t.doubt.raise(t.read.Date)
 		}
 	}
-	awaited := t.End.Date < goal
-	due := time.Since(t.storedAt) >= segmentTime && t.read.Date >= t.doubtedUntil
-	if t.read != t.End && (awaited && t.read.Date >= goal || t.bytes >= segmentBytes || due) {
-		began := time.Now()
-		if err := f.nameRegions(ctx, t); err != nil {
+	f.calendar.observe(r.Date)
+	awaited, bounded := t.End.Date < goal, t.doubt.boundedBy(t.read.Date, f.calendar)
+	if !bounded && f.passing && time.Since(t.doubt.since) > patience/2 {
+		return 0, fmt.Errorf("shard %d has writes without a date, as the nodes' clocks disagree: see `homestead status`", f.source.Number)
+	}
+	due := bounded && (awaited && t.read.Date >= goal || time.Since(t.storedAt) >= segmentTime)
+	if t.read != t.End && (due || t.bytes >= segmentBytes) {
+		began, end := time.Now(), t.read
+		if !bounded {
+			end.Date = t.End.Date
+		}
+		if t.doubt.store(end.Date, bounded, len(t.entries) > 0); f.passing && t == f.current {
+			f.report() // so that the run does not end at a moment which this segment hides
+		}
+		if err := cmp.Or(ctx.Err(), f.nameRegions(ctx, t)); err != nil {
 			return 0, err
-		} else if _, err := t.Append(ctx, t.entries, t.read); err != nil {
+		} else if _, err := t.Append(ctx, t.entries, end); err != nil {
 			return 0, err
 		}
 		t.entries, t.bytes, t.storedAt = nil, 0, began

@@ -322,7 +322,7 @@ func (s *standby) damaged(cause error) {
 	s.note(fmt.Errorf("shard %d is being copied again, as %w", s.source.Number, cause))
 }
 
-func (s *standby) stored(g *archive.Generation) {
+func (s *standby) stored(g *archive.Generation, _ stream.Date) {
 	if s.complete != 0 && g.End.Date > s.complete {
 		if s.metGap, s.missed = false, false; !s.failsToCopy {
 			s.note(nil)
