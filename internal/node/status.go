@@ -33,6 +33,9 @@ func (n *node) status() status.Node {
 		s.Waiting = append(s.Waiting, status.Wait{For: "the disk, which does not respond"})
 	} else if n.store != nil {
 		s.GivenUp, s.SparedList, s.Unnoted = n.store.GivenUp(), n.sparedList(), n.marks.Unnoted()
+		if n.opening.done.Load() && n.store.Tier().Unaudited() && n.store.RemoteBytes() > 0 {
+			s.Waiting = append(s.Waiting, status.Wait{For: "a first look at its objects in the bucket"})
+		}
 	}
 	if err := n.transport.Refusal(); err != nil {
 		s.Refusal = fmt.Sprintf("a peer answers, but they cannot connect (compare their releases, certificates and cluster files, and check the MTU between them): %v", err)

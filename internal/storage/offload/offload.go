@@ -51,6 +51,7 @@ type Tier struct {
 	stop    context.CancelFunc
 
 	reads, failures atomic.Uint64
+	audited         atomic.Bool
 
 	mu sync.Mutex
 	// uses counts each object's readers and uploads. It keeps the zeros, until those objects have been deleted.

@@ -50,6 +50,7 @@ func (t *Tier) Sweep(banks []Bank, nodes []string) error {
 	t.sweepDue = !claimed
 	t.mu.Unlock()
 	listed, err := t.audit(banks)
+	t.audited.Store(true)
 	if err != nil || !claimed {
 		return err
 	}
@@ -70,6 +71,9 @@ func (t *Tier) Sweep(banks []Bank, nodes []string) error {
 	t.spared = s.left
 	return nil
 }
+
+// Unaudited reports that no sweep has yet tried to find the node's objects. The tier may be nil.
+func (t *Tier) Unaudited() bool { return t != nil && !t.audited.Load() }
 
 // Spared returns the objects that nothing here names, and that another folder may need. The tier may be nil.
 func (t *Tier) Spared() []string {

@@ -137,3 +137,13 @@ func TestACloneLeavesANodeAloneThatItsOriginalHasGained(t *testing.T) {
 		}
 	})
 }
+
+func TestAStoreSaysUntilItHasLookedForItsObjects(t *testing.T) {
+	c := newClaimant(t).boot(2)
+	if c.bucket.Edit(func(all map[string][]byte) { clear(all) }); !c.store.tier.Unaudited() {
+		t.Error("a node would be ready before it knows that its objects are gone")
+	}
+	if sweepBucket(c.store); c.store.tier.Unaudited() || c.Damage() == nil {
+		t.Errorf("before any claim, a sweep leaves the damage %v", c.Damage())
+	}
+}
