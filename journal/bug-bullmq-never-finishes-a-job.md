@@ -11,3 +11,5 @@ On a busy host such a script ran for 0.74 s, and was answered in 0.9 s. Another 
 **Cost.** A runaway script holds its partition and its turn for 1.2 s, and not 0.5. A script's runs with the small and the large heap now share that time. Such a stream stays over its `MAXLEN` for a few entries.
 
 **Tests.** `TestAScriptHasMoreStepsButNoMoreWrites`, `TestAProducerCanTrimALongStream` and `TestALongCollectionCanBeCutDownToAFewMembers` in `internal/redis/command`.
+
+**On busy cores it still fails.** The script needs about 0.5 s of a processor, spread evenly over the interpreter and its 120,000 commands, and the limit counts the time that it waits for one. The longest limit that leaves time to answer is 1.55 s. With twelve nodes and two or five endless loops on two cores, that finished the jobs in 1 of 4 runs, against 0 of 3, and the rest got `TRYAGAIN`. It would also give runaways that error in place of the limit's, so it was not kept. Counting only processor time meets the same deadline: with under a third of a core, no limit lets the script be answered within 1.8 s. `TestWaitingForAProcessorTakesNoneOfAScriptsTime` is expected to fail.

@@ -11,3 +11,5 @@ A limit for each receiver would need no timer, but a busy seller's backlog would
 **Gaps in the simulation.** `TestEventsUnderFaults` used to accept `GAP` after any twelve loads or rebuilds. Now, whenever a relay gives up, it asks every running replica of the shard to read on from there, and fails if one can. In 500 seeds there were 27 such gaps, and none could.
 
 **Seeds that catch up slowly.** About one seed in 500 leaves a region behind after 30 s, with batches of 256 bytes and a busy market. Forcing both made 3 of 160 fail. Fetches four times as large, the obvious guess, still left 2. In one of those, two lanes took turns at one fetch for each round trip, and each fetch gained three to eight entries. The region kept moving, but hardly faster than the market wrote. This is not fixed.
+
+Seed 402 was later traced message by message. Each fetch brought its full 1,024 bytes, which was one to three entries, and took about 90 ms with its commit, while the market wrote some 35 entries a second to each lane. So the bound is four batches for each round trip. A real node's batches are at least 512 times as large, which makes that about 3 MB/s for one lane over the longest link. Only more throughput would cure it. `TestARegionCatchesUpWithALaneThatOutrunsItsFetches` forces the case, and is expected to fail.

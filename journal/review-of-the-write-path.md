@@ -27,7 +27,7 @@ Reading around it found a second. A checkpoint commits, and only then lets go of
 
 The simulation could see neither, since its values are strings, and it never preloads beside a checkpoint. Nor would it have failed on a patch that does not fit: the replica calls that damage, and is mended. It now does.
 
-**Left open, and not reproduced.** Pebble may delete a table that a range deletion wholly covers, ahead of the tables above it. If that held a patched member's value, and an older one lies deeper still, a merge that lacks the deletion would find that the patch does not fit. That takes a collection larger than a table, on three levels, and costs a needless rebuild. Pebble can be told not to, but only by an option that it keeps for its own tests.
+**Left open, and [fixed later](bug-deleted-hash-passes-for-damage.md).** Pebble may delete a table that a range deletion wholly covers, ahead of the tables above it. If that held a patched member's value, and an older one lies deeper still, a merge that lacks the deletion would find that the patch does not fit. That takes a collection larger than a table, on three levels, and costs a needless rebuild. Pebble can be told not to, but only by an option that it keeps for its own tests.
 
 ## What held
 

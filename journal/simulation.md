@@ -71,6 +71,6 @@ All of those failures are fixed: those of 58b44df and 46a4f89 in `TestSeedsThatO
 
 ## What is left
 
-- The hold on a connection lasts 750 ms past the stray write's deadline, which covers any pause that a leader's office survives. A call that the network delays for longer, on its way to a leader in office, could still run out of order. The simulation does not delay that class of frame.
+- A call that the network delayed for over 750 ms past its deadline could run out of order. [Its deadline now travels with it](connection-order.md), which `TestDelayedCall` and `TestDelayedMove` check, the second with a delay of 8 s.
 - A replica that is rebuilt during a split lacks the entries kept for the other half. It is not promoted or handed the lead, but it can win an election. If such replicas lead a shard in every region when the split ends, the shard waits until another member leads. They now hand over by themselves: `TestRebuiltLeadersAfterASplit`.
 - These runs lost only one node's or one region's data at a time. [Losing more](lost-disks-in-simulation.md) came later.

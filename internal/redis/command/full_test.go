@@ -79,3 +79,13 @@ func TestFullDisksRememberOnlyOutcomesThatDelete(t *testing.T) {
 		h.expect(withID("refused", "incr {p}a"), "*1 :2")
 	}
 }
+
+func TestFullDisksLeaveNoScriptHalfDone(t *testing.T) {
+	h := newHome(t)
+	h.check("set {p}coupon 1", "+OK")
+	h.env.Full = "west"
+	for _, rest := range []string{"redis.pcall('set','{p}order',1)", "redis.pcall('hs.send','incr','{q}balance')"} {
+		h.check("eval redis.call('del',KEYS[1])"+rest+" 1 {p}coupon", "-DISKFULL …")
+	}
+	h.check("eval return(redis.call('del',KEYS[1])) 1 {p}coupon", ":1")
+}

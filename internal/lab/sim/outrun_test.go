@@ -1,0 +1,32 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/homestead-db/homestead/internal/core/call"
+)
+
+// The links have ample room, but a fetch brings only four batches in each round trip.
+func TestARegionCatchesUpWithALaneThatOutrunsItsFetches(t *testing.T) {
+	t.Parallel()
+	l := referenceLayout()
+	l.shards, l.keptSegments, l.limits.IndexBytes, l.limits.BatchBytes = 1, 1<<20, 1<<30, 256
+	playBug(t, "stuck-receiver", l, "no progress", func(w *world) {
+		user := w.homed(usEast, "user")
+		var write func()
+		write = func() {
+			var value string
+			for len(value) < 1<<10 {
+				value += fmt.Sprintf("%x", w.random.Uint64())
+			}
+			w.offer(w.gateway(usEast), callOf(call.Write, user, []string{"SET", user, value}), func() {})
+			w.after(20*millisecond, write)
+		}
+		write()
+		restart := w.kill(w.nodesIn(usWest)...)
+		w.run(20 * second)
+		restart()
+		w.await(recoveryTime, w.unsettled)
+	})
+}
