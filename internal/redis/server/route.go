@@ -173,8 +173,11 @@ func (c *conn) route(spec *command.Spec, args [][]byte, sentAs []byte) error {
 	}
 	if begun && tx.open && !bytes.Equal(tx.partition, name) && partition.Slot(tx.partition) != slot {
 		tx.obstacle = errCrossSlots // as in Valkey, it is EXEC that reports this
+		if c.displacesWatch(name) && len(tx.commands) == 0 {
+			tx.obstacle = errLeftOver
+		}
 	}
-	watches := spec.Name == "watch" && (!begun || c.abandonsWatchFor(keys))
+	watches := spec.Name == "watch" && (!begun || c.abandonsWatchFor(keys) || c.mayBeLeftOver(name))
 	if r := c.routing; !r.overlaps && c.work.ran == 1 && c.has(library.SendsUnawaited) { // the first of new input, and so of no awaited pipeline
 		r.overlaps = c.queue.holds(slot)
 	}
@@ -283,6 +286,10 @@ func (c *conn) routeExec() {
 	}
 	if tx.obstacle = c.redirectIfAlone(slot, tx.partition, tx.commands[0], !tx.writes); c.passed() {
 		tx.obstacle = errSkipped
+	}
+	// A MOVED turns all of ioredis's slots in that claim, the kept ones too. From format 7, the keeper is asked.
+	if _, kept := shard.Kept[slot]; kept && !c.isPrimary(slot) && tx.obstacle == nil && len(tx.watches)+tx.capturing == 0 && !c.server.hasFormat(7) {
+		tx.obstacle = errParted
 	}
 }
 

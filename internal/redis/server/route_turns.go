@@ -49,12 +49,14 @@ func (s *Server) HasWatchers() bool { return s.turns.watched.Load() }
 
 // keepSlot has maps name this node for a slot until the connection's transaction ends, if they do now.
 func (c *conn) keepSlot(slot topology.Slot) bool {
-	c.releaseSlot()
 	t := &c.server.turns
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if !c.isPrimary(slot) {
 		return false
+	}
+	if c.routing.keeps {
+		t.watches[c.routing.kept]--
 	}
 	t.watches[slot]++
 	t.watched.Store(true)

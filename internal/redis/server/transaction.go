@@ -26,6 +26,8 @@ type transaction struct {
 	capturing int
 	// astray says that its client has turned to another node since its WATCH.
 	astray bool
+	// doubted says that it has displaced a WATCH which may have been meant for it, and so counts as a conflict.
+	doubted bool
 
 	commands [][][]byte
 	writes   bool
@@ -169,7 +171,8 @@ func (c *conn) watch(keys [][]byte) error {
 	if c.inMulti() {
 		return c.leaveOut(errNested("watch"))
 	}
-	if c.abandonsWatchFor(keys) {
+	displaces := !c.abandonsWatchFor(keys) && c.displacesWatch(partition.Of(keys[0]))
+	if displaces || c.abandonsWatchFor(keys) {
 		c.tx = nil
 	}
 	if c.tx == nil && !c.beginWatching() {
@@ -180,6 +183,7 @@ func (c *conn) watch(keys [][]byte) error {
 		return errClosing
 	}
 	tx := c.tx
+	tx.doubted = tx.doubted || displaces
 	var err error = errCrossSlot
 	if tx.join(keys) {
 		err = c.reserve(keys)
@@ -243,6 +247,8 @@ func (c *conn) exec() error {
 		return errExecAbort
 	case tx.obstacle != nil:
 		return tx.obstacle
+	case tx.doubted:
+		return c.reply(resp.AppendNullArray(c.work.out, c.resp3))
 	case tx.partition == nil && len(tx.commands) > 0:
 		return errNoSender
 	case tx.partition == nil:

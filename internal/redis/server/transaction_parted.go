@@ -2,10 +2,12 @@ package server
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/homestead-db/homestead/internal/base/partition"
 	"github.com/homestead-db/homestead/internal/core/watches"
 	"github.com/homestead-db/homestead/internal/redis/command"
 	"github.com/homestead-db/homestead/internal/redis/library"
@@ -16,6 +18,7 @@ import (
 const (
 	errParted      refusal = tryAgain + "this transaction came without a WATCH, and its client may have left that on another connection"
 	errUnconfirmed refusal = tryAgain + "another node has not answered in time, and a WATCH could be lost without it"
+	errLeftOver    refusal = tryAgain + "this connection was watching a key in another slot: a WATCH needs its transaction's hash tag"
 	errManyWatches refusal = tryAgain + "too many of this node's connections are watching keys"
 )
 
@@ -29,7 +32,12 @@ type watching struct {
 	surveyedBytes uint64
 	// transacted says that it has had an EXEC, which would have ended any WATCH that its client had brought along.
 	transacted bool
+	// displaced has the key of each WATCH that another slot's transaction has ended, oldest first.
+	displaced []watches.Key
 }
+
+// maxDisplaced is far more than the transactions that callers can usefully interleave on one connection.
+const maxDisplaced = 1024
 
 // mayPart reports whether the client may send a WATCH and its transaction on different connections.
 func (c *conn) mayPart() bool {
@@ -37,8 +45,8 @@ func (c *conn) mayPart() bool {
 }
 
 // watchKey differs between clients that cannot be the same.
-func (c *conn) watchKey(partition []byte) watches.Key {
-	key := xxhash.Sum64(partition)
+func (c *conn) watchKey(name []byte) watches.Key {
+	key := xxhash.Sum64(name)
 	if c.has(library.ClosesTogether) {
 		key += 2
 	} else if c.routing != nil {
@@ -57,6 +65,7 @@ func (c *conn) announceWatch() error {
 		Key: c.watchKey(c.tx.partition), Roams: c.routing != nil && c.has(library.ForgetsWatches),
 		Abandoned: func() bool { return c.socket.HungUp() || c.departed() },
 	}), c.tx
+	w.takeDisplaced(c.watchKey(c.tx.partition))
 	if c.tx.astray = false; w.id == 0 {
 		return errManyWatches
 	}
@@ -106,6 +115,32 @@ func (c *conn) watchWentAstray() bool {
 	return c.tx.astray || c.watching.id != 0 && c.server.watches.Claimed(c.watching.id)
 }
 
+// mayBeLeftOver reports whether there is a WATCH in another slot than a partition's, which its client may have given
+// up. ioredis sends UNWATCH to any node.
+func (c *conn) mayBeLeftOver(name []byte) bool {
+	tx := c.tx
+	return c.routing != nil && c.has(library.ForgetsWatches) && tx != nil && len(tx.watches) > 0 && partition.Slot(tx.partition) != partition.Slot(name)
+}
+
+// displacesWatch is mayBeLeftOver for a request that ends that WATCH. It may be another caller's, whose transaction must then be refused.
+func (c *conn) displacesWatch(name []byte) bool {
+	if !c.mayBeLeftOver(name) {
+		return false
+	}
+	w, key := &c.watching, c.watchKey(c.tx.partition)
+	w.takeDisplaced(key)
+	w.displaced = append(w.displaced[max(0, len(w.displaced)+1-maxDisplaced):], key)
+	return true
+}
+
+func (w *watching) takeDisplaced(key watches.Key) (found bool) {
+	i := slices.Index(w.displaced, key)
+	if i >= 0 {
+		w.displaced = slices.Delete(w.displaced, i, i+1)
+	}
+	return i >= 0
+}
+
 // seekWatch precedes a transaction, and returns an error if that may have been parted from its WATCH.
 func (c *conn) seekWatch(tx *transaction) error {
 	w, r := &c.watching, c.routing
@@ -114,6 +149,9 @@ func (c *conn) seekWatch(tx *transaction) error {
 		return nil
 	}
 	key := c.watchKey(tx.partition)
+	if w.takeDisplaced(key) {
+		return errParted
+	}
 	if r != nil && (w.survey == nil || r.ranBytes > w.surveyedBytes) {
 		w.surveyedBytes = r.readBytes
 		if w.survey = c.askOfWatches(watches.Request{Survey: true}); w.survey == nil {

@@ -126,3 +126,23 @@ func TestWithoutClusterPortsATurnOfIoredisLosesNoWatch(t *testing.T) {
 	there.play("READWRITE -> OK\n" + setBParted)
 	here.play("READWRITE -> OK\nWATCH c -> OK")
 }
+
+func TestAnUnwatchThatWentToAnotherNodeStrandsNobody(t *testing.T) {
+	setC := multi("SET c 1")
+	startWatchRegion(t)[0].dialNamed("ioredis").play(`WATCH b -> OK
+		WATCH c -> OK
+		` + setC + ` -> nil
+		WATCH c -> OK
+		` + setC + " -> [OK]\n" + setBParted + setBRuns + `WATCH b -> OK
+		` + setC + " -> -TRYAGAIN: …another slot…\n" + setC + " -> [OK]\n" + setBParted)
+}
+
+func TestBeforeFormat7ATransactionIsNotPassedOnToAKeptSlot(t *testing.T) {
+	r := openClusterPort(t, startRig(t, func(o *Options, _ *limits) { o.Format = func() wire.Version { return 6 } }))
+	r.backend.setLayout(true, func(topology.Shard) topology.NodeID { return 3 })
+	layout := *r.backend.Layout()
+	layout.Shards = slices.Clone(layout.Shards)
+	layout.Shards[0].Phase, layout.Shards[0].Kept = topology.Turning, map[topology.Slot]topology.Endpoint{slotB: portOf(1, 10)}
+	r.backend.layout.Store(&layout)
+	r.dialNamed("ioredis").play(setBParted)
+}

@@ -1,5 +1,6 @@
 """A clean restart of its node, while it is idle, makes redis-py's asyncio cluster client debit twice, with no error.
 Its one pooled connection is stale. In its next burst, a pipeline meets that, and so closes the new connections of all other tasks.
+--slow has another task take 0.3 s of each turn of the event loop.
 --control restarts nothing. --valkey runs it on Valkey Cluster, which closes the idle connection. Needs redis-py 7.4."""
 from lib.valkey import *
 import asyncio, redis.asyncio
@@ -17,7 +18,14 @@ async def trial(port, restart):
     async def debit(key):
         await client.pipeline().decrby(key, 10).execute()
 
+    async def compute():
+        while "--slow" in sys.argv:
+            time.sleep(0.3)
+            await asyncio.sleep(0)
+
+    computing = asyncio.create_task(compute())
     errors = [e for e in await asyncio.gather(*map(debit, KEYS), return_exceptions=True) if e]
+    computing.cancel()
     await asyncio.sleep(1)
     twice = sum([int(await client.get(key)) < 90 for key in KEYS])
     print(f"{twice} of {len(KEYS)} users were debited twice, and {len(errors)} got an error: {set(map(repr, errors))}", flush=True)
