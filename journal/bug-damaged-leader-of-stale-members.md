@@ -28,7 +28,7 @@ About one random run in a thousand that changes regions still stalled, such as s
 
 **Cost.** No message or format is new, and v0.7.0 simply refuses to be the source. The copy crosses between regions once. A third member that was only silent is rebuilt too.
 
-**Tests.** `TestTwoDamagedMembersHoldUpNoStaleOne`, and those in `sim/remote_rebuild_test.go` and `lane/remote_test.go`.
+**Tests.** `TestTwoDamagedMembersHoldUpNoStaleOne`, and those in `sim/remote_rebuild_test.go` and `lane/remote_test.go`. `storage/damaged_leader_strands_its_cell.py` shows it on real processes.
 
 **Rejected.** A copy that is nowhere ahead of the leader's log would need no new point and no check of lineages, but under load no region has one. A stale member that votes on a forfeit, and keeps its old checkpoint, would forget what it had acknowledged at each restart.
 
