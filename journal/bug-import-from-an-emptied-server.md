@@ -6,7 +6,7 @@
 
 **Cause.** A server was known by its address alone.
 
-**Fix.** The state has the source's process and replication ids. A server that shares none is first only read. The import stops if it lacks most of the keys that came from its slots. It also stops if any differ, unless the server says that it loaded most of them as it started. `--accept-restart` is the operator's word that it did. And every write over a copy first waits for a survey that finds the source unchanged.
+**Fix.** The state has the source's process and replication ids. A server that shares none is first only read. The import stops if most of the keys that came from its slots are gone or different. It also stops if any are, unless the server says that it loaded over half as many as it started. `--accept-restart` is the operator's word that it did. And every write over a copy first waits for a survey that finds the source unchanged.
 
 **Cost.** A following import lags by up to 200 ms more, and asks the source for `INFO` five times a second. With the guards, it follows about 24,000 changed keys a second, where v0.7.0 did 110,000. A source that restarts with its data, but on Redis 6 or an append-only file that was never rewritten, needs that word. One that restarts on an older snapshot, with most of its keys, is still followed.
 
@@ -17,3 +17,5 @@
 Another broke the second fix. A server with an append-only file does not tell that it began empty, and keys that were made anew counted as kept (`emptied_aof_source_overwrites_the_copies.py`). Letting full batches skip the pause before a survey made following no faster, in one run.
 
 The third fix counted only missing keys as lost, so it failed once the application had made every key anew. No count can tell that from a restart after which every key has changed.
+
+The fourth believed the number of keys loaded by itself, though those may have been others (`other_keys_snapshot_passes_for_the_data.py`).

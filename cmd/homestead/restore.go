@@ -116,7 +116,7 @@ func reportRestore(cmd *cobra.Command, r restore.Result) error {
 		err = errors.Join(err, fmt.Errorf("left out partition %q; unless a client made it, the cluster was itself being filled at that moment, and lacked some keys", restore.NoteKey))
 	}
 	if r.Exist > 0 {
-		err = errors.Join(err, fmt.Errorf("left %d partitions alone, such as %.64q, as they have some of the chosen keys: add --replace, or narrow the choice with --match", r.Exist, r.Example))
+		err = errors.Join(err, fmt.Errorf("left %d partitions alone, such as %.64q, as they have some of the chosen keys, or are half restored: add --replace, or narrow the choice with --match", r.Exist, r.Example))
 	}
 	return err
 }

@@ -1,7 +1,9 @@
 package cluster
 
 import (
+	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -39,7 +41,8 @@ func (w world) awaitVerdict(succeeds bool, text string) {
 
 func TestAWholeRestoreKeepsClientsAway(t *testing.T) {
 	const key = "balance:{a}" // of the second shard
-	url := "file://" + filepath.Join(t.TempDir(), "backups")
+	dir := t.TempDir()
+	url := "file://" + dir
 	old := startWith(t, dev.Options{Shards: 2, Workload: twoNearRegions()})
 	old.surely(usWest, "SET", key, "old")
 	for i := range 3 {
@@ -51,7 +54,12 @@ func TestAWholeRestoreKeepsClientsAway(t *testing.T) {
 	restore := []string{"restore", "--from", url, "--addr", w.addrIn(usWest)}
 	read := func() string { return w.strongly(usWest, key, []any{"GET", key}) }
 	w.expectTool(false, "2001", append(restore, "--at", "2001-01-01T00:00:00Z")...)
-	w.surely(usWest, "DEL", key) // as a restore that has written nothing leaves no fence
+	w.surely(usWest, "DEL", key) // as a restore that was refused leaves no fence
+	index, err := filepath.Glob(filepath.Join(dir, "shards/00001/*/index"))
+	w.must(errors.Join(err, os.Rename(index[0], index[0]+".away"), os.Mkdir(index[0], 0o700)))
+	w.expectTool(false, "refuses clients until", restore...) // as the bucket has failed, and the backup may be sound
+	w.expectFenced("DEL", key)
+	w.must(errors.Join(os.Remove(index[0]), os.Rename(index[0]+".away", index[0])))
 
 	w.expectTool(true, "not finished", append(restore, "--shards", "0")...)
 	w.expectFenced("SET", key, "early") // after which no region's copy is from before the restore
@@ -69,7 +77,8 @@ func TestAWholeRestoreKeepsClientsAway(t *testing.T) {
 	w.expectTool(true, "not finished", append(restore, "--shards", "0")...)
 	w.surely(usWest, "HS.FENCE", "OFF")
 	w.surely(usWest, "SET", key, "confirmed")
-	w.expectTool(false, "has been open to clients", restore...)
+	w.expectTool(false, "only fills an empty one", restore...)
+	w.expectTool(true, "confirmed", "export", "--addr", w.addrIn(usWest))
 	w.awaitText("[confirmed]", read)
 
 	w.surely(usWest, "HS.LOAD", key, 1, 0, "fence", "*")

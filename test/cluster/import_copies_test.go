@@ -34,6 +34,18 @@ func TestAnImportUndoesNoChangeToItsCopies(t *testing.T) {
 		m.expectAll(usWest, "strong", 1, "sold:1", "sold:2")
 	}, "--appendonly", "yes", "--appendfsync", "always")
 
+	w.runMove("nor one that came back on a snapshot of other keys", func(m *move) {
+		m.there("MSET", "other:1", 1, "other:2", 1)
+		m.there("SAVE")
+		m.there("DEL", "other:1", "other:2")
+		m.there("SET", "unsaved", 5000)
+		m.follow().kill()
+		m.source.Restart(m)
+		m.awaitText("OK", m.source, "SET", "unsaved", 1)
+		m.start().expect(false, "has restarted or is another server")
+		m.expectHere(5000, "GET", "unsaved")
+	})
+
 	w.runMove("a copy that another client deletes stays deleted", func(m *move) {
 		m.there("SET", "deleted", 1)
 		m.there("SET", "erased", 1, "EX", 100_000)

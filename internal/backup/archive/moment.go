@@ -93,15 +93,20 @@ func (a *Archive) At(ctx context.Context, date stream.Date, names [][]byte) (*Mo
 	} else if latest > 0 {
 		return nil, a.explainLack(ctx, shards[0], date)
 	}
-	return nil, errors.Join(catalog.Damage(), errors.New(`the shards' backups have no moment in common: finish the backup, or take each shard's last with "--at end"`))
+	return nil, errors.Join(catalog.Damage(), Lack(`the shards' backups have no moment in common: finish the backup, or take each shard's last with "--at end"`))
 }
+
+// A Lack says that an archive does not have a moment.
+type Lack string
+
+func (l Lack) Error() string { return string(l) }
 
 func (a *Archive) explainLack(ctx context.Context, shard topology.Shard, date stream.Date) error {
 	catalog, err := a.Catalog(ctx)
 	if err != nil {
 		return err
 	} else if len(catalog[shard]) == 0 {
-		return fmt.Errorf("the backup has no finished copy of shard %d", shard)
+		return Lack(fmt.Sprint("the backup has no finished copy of shard ", shard))
 	}
 	var spans []string
 	for _, s := range catalog.Spans() {
@@ -111,7 +116,7 @@ func (a *Archive) explainLack(ctx context.Context, shard topology.Shard, date st
 	if date < 0 {
 		lacking = "its last writes, so choose a moment with --at"
 	}
-	return errors.Join(catalog.Damage(), fmt.Errorf("the backup does not have %s; it has [%s]", lacking, strings.Join(spans[max(0, len(spans)-10):], ", ")))
+	return errors.Join(catalog.Damage(), Lack(fmt.Sprintf("the backup does not have %s; it has [%s]", lacking, strings.Join(spans[max(0, len(spans)-10):], ", "))))
 }
 
 // FormatDate writes a date as an operator would give it.

@@ -260,7 +260,7 @@ func (j *job) settle(u *user, err error) (fatal error) {
 			r.Users, r.Keys = r.Users+1, r.Keys+int64(u.Keys)
 		case redis.HasErrorPrefix(err, command.LoadErasedCode):
 			r.Erased++
-		case redis.HasErrorPrefix(err, command.LoadExistsCode):
+		case redis.HasErrorPrefix(err, command.LoadExistsCode), !j.Replace && redis.HasErrorPrefix(err, command.LoadFencedCode):
 			r.Exist, r.Example = r.Exist+1, u.name
 		default:
 			fatal = err

@@ -92,7 +92,7 @@ func (j *job) liftFence(ctx context.Context, p plan) error {
 	})
 }
 
-// liftNeedlessFence is for a run that has failed. Unless some run is writing or has written, that leaves the cluster as it was.
+// liftNeedlessFence is for a run that no repeat would get further than. Unless some run is writing or has written, that leaves the cluster as it was.
 func (j *job) liftNeedlessFence(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), signOutTime)
 	defer cancel()

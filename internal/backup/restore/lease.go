@@ -56,7 +56,7 @@ func (j *job) renew(ctx context.Context, field, entry string) error {
 	return err
 }
 
-var errRevoked = errors.New("another run has restored every shard, and has ended this one")
+var errRevoked = errors.New("another run has finished the restore, or it has been given up, and that has ended this one")
 
 // leased keeps the lease of a run's entry for as long as it writes. A cluster in an earlier format knows no deadlines.
 func (j *job) leased(ctx context.Context, field, entry string, write func(context.Context) error) error {

@@ -82,6 +82,8 @@ func written(note map[string]string) bool {
 	return false
 }
 
+var errNotEmpty = errors.New("a whole restore only fills an empty one; to restore chosen users, give --partition or --match")
+
 // readNoteOrRefuse returns the note, of a cluster that is being filled or else has no other key.
 func (j *job) readNoteOrRefuse(ctx context.Context) (map[string]string, error) {
 	keys, err := j.near.Count(ctx) // first, as they may be those of another machine, which has just begun
@@ -95,7 +97,7 @@ func (j *job) readNoteOrRefuse(ctx context.Context) (map[string]string, error) {
 	if err != nil || written(note) || keys <= 0 {
 		return note, err
 	}
-	return nil, fmt.Errorf("the cluster has %d keys, and a whole restore only fills an empty one; to restore chosen users, give --partition or --match", keys)
+	return nil, fmt.Errorf("the cluster has %d keys, and %w", keys, errNotEmpty)
 }
 
 // agree returns the plan of the restore that is under way, if it is this one, or else makes one for an empty cluster.
@@ -119,10 +121,12 @@ func (j *job) agree(ctx context.Context, a *archive.Archive, note map[string]str
 
 func (j *job) restoreWhole(ctx context.Context, a *archive.Archive) error {
 	err := j.fillAll(ctx, a)
-	if err != nil {
+	if errors.Is(err, errNotEmpty) || errors.Is(err, archive.ErrDamaged) || errors.Is(err, archive.ErrBrokenSends) || errors.As(err, new(archive.Lack)) {
 		return errors.Join(err, j.liftNeedlessFence(ctx))
+	} else if err != nil && j.raised && !j.resumable {
+		return fmt.Errorf("%w; the cluster refuses clients until the same command has finished", err)
 	}
-	return nil
+	return err
 }
 
 func (j *job) fillAll(ctx context.Context, a *archive.Archive) error {
@@ -163,7 +167,9 @@ func (j *job) fillAll(ctx context.Context, a *archive.Archive) error {
 		if err == nil {
 			note, err = j.readNote(ctx)
 		}
-		if left = len(undone(a.AllShards(), note)); err != nil || left > 0 {
+		if left = len(undone(a.AllShards(), note)); err == nil && note[planField] == "" {
+			return errRevoked
+		} else if err != nil || left > 0 {
 			return err
 		}
 		return j.inParallel(ctx, a.AllShards(), j.repeatErasures)
@@ -195,8 +201,8 @@ func (j *job) signedIn(ctx context.Context, p plan, write func(context.Context) 
 	field, entry := fmt.Sprint(runField, rand.Uint64()), fmt.Sprintf("process %d on %s", os.Getpid(), host)
 	err := do(ctx, j.near, load.Atomically([]byte(NoteKey), nil, load.Command{"HS.REQUIRE", NoteKey, "FIELD", planField, "IS", p.String()},
 		load.Command{"HSETNX", NoteKey, field, entry})...).Err()
-	if redis.HasErrorPrefix(err, "ABORTED") { // another machine has finished it all
-		return nil
+	if redis.HasErrorPrefix(err, "ABORTED") {
+		return errRevoked
 	} else if err == nil {
 		err = j.leased(ctx, field, entry, write)
 	}
@@ -217,8 +223,8 @@ func (j *job) begin(ctx context.Context, shard topology.Shard) (reading string, 
 	field, reading := fieldOf(shard), j.moment.Reading(shard)
 	results, err := load.Results(do(ctx, j.near, load.Atomically([]byte(NoteKey), nil,
 		load.Command{"HSETNX", NoteKey, field, "0 " + reading}, load.Command{"HGET", NoteKey, field}, load.Command{"HS.REQUIRE", NoteKey, "FIELD", planField, "EXISTS"})...), 3)
-	if redis.HasErrorPrefix(err, "ABORTED") { // another machine has finished it all
-		return "", 0, false, nil
+	if redis.HasErrorPrefix(err, "ABORTED") {
+		return "", 0, false, errRevoked
 	} else if err != nil || results[1] == shardDone {
 		return "", 0, false, err
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/call"
+	"github.com/homestead-db/homestead/internal/redis/command"
 	"github.com/homestead-db/homestead/internal/redis/event"
 	"github.com/homestead-db/homestead/internal/redis/resp"
 )
@@ -28,11 +29,30 @@ func (a Admin) Fence(words [][]byte) (reply []byte, _ error) {
 	if _, malformed := strconv.ParseUint(string(words[len(words)-1]), 10, 64); op == "" || len(words) > 2 || malformed != nil && (op == event.Raise || len(words) > 1) {
 		return nil, errFenceUsage
 	}
-	g, err := a.master(call.Write, op, words[1:]...)
-	if err == nil {
-		err = halfDone(a.publish(&g))
+	if len(words) == 1 {
+		return resp.AppendSimple(nil, "OK"), a.giveUpRestore()
 	}
-	return resp.AppendSimple(nil, "OK"), err
+	return resp.AppendSimple(nil, "OK"), a.setFence(op, words[1])
+}
+
+func (a Admin) setFence(op event.Op, version []byte) error {
+	g, err := a.master(call.Write, op, version)
+	if err != nil {
+		return err
+	}
+	return halfDone(a.publish(&g))
+}
+
+// giveUpRestore also deletes its note, which would make every later backup look unfinished.
+func (a Admin) giveUpRestore() error {
+	if g, err := a.master(call.StrongRead, event.ReadCatalog, nil); err != nil || g.Fence == event.NeverRaised {
+		return err
+	} else if err := a.setFence(event.Lift, nil); err != nil {
+		return err
+	}
+	key := []byte(event.RestoreKey)
+	_, err := a.all([]*call.Call{newCall(call.Write, key, command.Program{Commands: [][][]byte{{[]byte("del"), key}}})})
+	return halfDone(err)
 }
 
 // FencedLanes returns the regions whose lanes refuse clients, as of their last applied entries.

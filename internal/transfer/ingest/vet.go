@@ -13,7 +13,7 @@ import (
 type stranger struct {
 	*load.Part
 	// These are of the import's keys in its slots. Those that differ include those that are gone.
-	all, gone atomic.Int64
+	all       atomic.Int64
 	differing set[string]
 }
 
@@ -41,8 +41,8 @@ func (p *pass) vet(ctx context.Context) error {
 		}
 	}
 	for _, s := range strangers {
-		// Unless it shows that it began with most of the keys, one that differs may have been made anew.
-		if all, differing := s.all.Load(), s.differing.size(); 2*s.gone.Load() > all || differing > 0 && 2*s.Loaded <= all {
+		// A key that differs may have been made anew, unless the server began with enough keys, and has most of these unchanged.
+		if all, differing := s.all.Load(), s.differing.size(); 2*differing > all || differing > 0 && 2*s.Loaded <= all {
 			return fmt.Errorf("the source has restarted or is another server, and has lost or changed %s that this import copied, which stay in the cluster: %s\n"+
 				"If it has kept its data, run the command once with --accept-restart. Otherwise give it its data back, or delete %s to begin a new import, which leaves them alone",
 				progress.Keys(differing), examples(s.differing.all()), p.State)
@@ -63,8 +63,6 @@ func (s *stranger) count(t *task, j *job) {
 	if !t.claim.made() || t.claim.until < j.soon() && gone || !s.Serves(t.want.Key) && (!hasTwin || !s.Serves(untagged)) {
 		return
 	}
-	if s.all.Add(1); gone {
-		s.gone.Add(1)
-	}
+	s.all.Add(1)
 	s.differing.put(string(t.want.Key), gone || !t.claim.covers(t.want.Digest()))
 }
