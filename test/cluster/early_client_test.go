@@ -59,6 +59,7 @@ func TestAWholeRestoreKeepsClientsAway(t *testing.T) {
 	w.must(errors.Join(err, os.Rename(index[0], index[0]+".away"), os.Mkdir(index[0], 0o700)))
 	w.expectTool(false, "refuses clients until", restore...) // as the bucket has failed, and the backup may be sound
 	w.expectFenced("DEL", key)
+	w.expectFenced("HS.FEED", "CREATE", "early", "MATCH", "*")
 	w.must(errors.Join(os.Remove(index[0]), os.Rename(index[0]+".away", index[0])))
 
 	w.expectTool(true, "not finished", append(restore, "--shards", "0")...)

@@ -120,7 +120,7 @@ func TestAnImportKnowsItsSource(t *testing.T) {
 		m.there("SET", "succeeded", 1)
 		m.awaitText("keys=1", replica, "INFO", "keyspace")
 		run := m.follow()
-		m.must(replica.SlaveOf(m.Context(), "NO", "ONE").Err())
+		m.must(replica.ReplicaOf(m.Context(), "NO", "ONE").Err())
 		m.awaitText("connected_slaves:0", m.source, "INFO", "replication")
 		m.must(replica.Incr(m.Context(), "succeeded").Err())
 		run.cutOver().await("has become a primary")

@@ -31,7 +31,7 @@ func (a *Archive) Spare(ctx context.Context, cutoff stream.Date, dry bool) (stre
 		var moment, began stream.Date
 		if _, other := fmt.Sscanf(names[i], holdLayout, &moment, &began); other != nil {
 			continue
-		} else if moment >= cutoff-abandonedAfter && now < began+abandonedAfter {
+		} else if max(now-began, began-now) < abandonedAfter {
 			spared = min(spared, moment)
 		} else if !dry {
 			err = a.bucket.Delete(ctx, names[i])

@@ -24,7 +24,7 @@ func TestAMomentThatIsBeingReadIsSparedForADay(t *testing.T) {
 		expect(m.Date+1, false, "after a reading")
 		m.Hold(t.Context(), io.Discard)
 		expect(m.Date+1, true, "during a reading")
-		expect(m.Date+abandonedAfter+1, false, "a day after it was due")
+		expect(m.Date+7*abandonedAfter, true, "a week after it was due")
 		time.Sleep(time.Duration(abandonedAfter))
 		expect(m.Date+1, false, "a day after the reader died")
 	})

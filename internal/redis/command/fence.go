@@ -27,6 +27,7 @@ const (
 	PartitionFenced = "the partition is being restored; if `homestead restore` has died, run it again with --replace"
 	ClusterFenced   = "the cluster is being restored; if `homestead restore` has stopped, run it again"
 
+	errFeedFenced replyError = "TRYAGAIN: " + ClusterFenced
 	errScanFenced replyError = "TRYAGAIN: a partition at this cursor is being restored; `homestead status` names it"
 )
 

@@ -38,6 +38,8 @@ func (r *Runner) runRelay(words [][]byte) (err error) {
 		err = errNotAtHome
 	case op == event.Deliver || op == event.Abandon || op == event.Settle:
 		result, err = r.takeParcel(op, padded[1])
+	case op == event.Define && r.catalog().Fence == event.Raised: // as the restore would take its streams for clients' keys
+		err = errFeedFenced
 	case op == event.Define || op == event.Retire || op == event.Forget:
 		result, err = r.amendCatalog(op, padded[1], padded[2])
 	case op == event.Raise:

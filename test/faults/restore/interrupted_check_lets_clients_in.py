@@ -17,11 +17,11 @@ with s3() as (_, url):
         while "being restored" not in str(conn("GET", "balance:{ann}")):
             need(time.sleep(0.01) or run.poll() is None, "the trial is void: no fence was seen")
 
-        def deposit(app=c.conn("west-2")):
+        def deposit(app):
             while str(reply := app("INCRBY", "balance:{ann}", 5)).startswith("TRYAGAIN"):
                 time.sleep(0.05)
             replies.append(reply)
-        (application := threading.Thread(target=deposit, daemon=True)).start()
+        (application := threading.Thread(target=deposit, args=(c.conn("west-2"),), daemon=True)).start()
         time.sleep(0.2)
         while control and ask(c, "west-1", "DBSIZE") < 2:
             time.sleep(0.02)
