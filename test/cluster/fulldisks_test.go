@@ -91,7 +91,7 @@ func TestEqualDisksFillTogether(t *testing.T) {
 		})
 
 		w.eventually("deletes", func() error {
-			err := w.pipeline(euWest, doomed, func(key string) []any { return []any{"DEL", key} }).err
+			err := pipelineTo(w, w.at(euWest).WithTimeout(patience), doomed, func(key string) []any { return []any{"DEL", key} }).err
 			if hasCode(err, "DISKFULL") {
 				t.Fatal(err)
 			}
