@@ -20,6 +20,8 @@ Otherwise the claim is listed in `given-up-objects`, with all that the node woul
 | Renewals without stamps | A drill while the real cluster is stopped would still delete. |
 | Stamps without renewals | A clone of a running machine knows the latest stamp. |
 
+A model that tested this found a false alarm. A node returned to an old folder, and restarted before its first renewal, which was what saved that the folder was old. It then took its own last boot for a clone. That is now saved as the replicas open, or within 250 ms of the other members' saying so: `storage/node_takes_itself_for_a_clone.py`.
+
 **Cost.** A list and a small put for each node every five seconds. After a reboot, deletions and so purges wait for half a minute. A real node that restarts while a clone's claim stands needs its operator to delete that.
 
 **What no node can know.** If the original has neither started nor uploaded since the image was taken, and is not running, the clone is that machine after a reboot. It may then delete objects that it has rewritten. So may a clone that starts on an empty disk while its original is stopped. The original's followers then mend themselves from their leaders, which keep every file. v0.7.0 makes no claims.

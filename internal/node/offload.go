@@ -61,7 +61,7 @@ func (n *node) tendBucket(ctx context.Context, running *sync.WaitGroup) {
 	for range fileMovers {
 		running.Go(func() { every(ctx, tendInterval, func() { n.moveFiles(ctx, tier) }) })
 	}
-	running.Go(func() { every(ctx, offload.ClaimInterval, func() { n.renewClaim(ctx, tier) }) })
+	running.Go(func() { n.tendClaim(ctx, tier) })
 	var sweptAt time.Time
 	running.Go(func() {
 		every(ctx, dueSweepInterval, func() {

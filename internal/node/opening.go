@@ -63,6 +63,9 @@ func (n *node) openReplicas(ctx context.Context) (stop func(), err error) {
 		if err = n.startSyncer(); err == nil {
 			err = n.host.OpenReplicas()
 		}
+		if n.startedOnCopy() {
+			n.disownClaim()
+		}
 	})
 	return stop, err
 }

@@ -37,20 +37,18 @@ const (
 // bucketOwner returns the folder's. It draws a new one if the node has started on what may be a copy.
 func (n *node) bucketOwner() (owner offload.Owner) {
 	saved, save := n.keptFile(ownerFile)
-	if copy(owner[:], saved); n.mayBeCopy() {
+	copied := true
+	n.onHost(func() { copied = n.startedOnCopy() })
+	if copy(owner[:], saved); copied {
 		_, _ = rand.Read(owner[:]) // never fails
 		save(owner[:])
 	}
 	return owner
 }
 
-// mayBeCopy reports whether the node has started on a folder with data that was not known to be the latest.
-func (n *node) mayBeCopy() bool {
-	copied := true
-	n.onHost(func() {
-		copied = slices.ContainsFunc(n.host.Cells(), func(c *cell.Cell) bool { return c.Group().MayBeCopy() })
-	})
-	return copied
+// startedOnCopy reports whether the node has started on a folder with data that was not known to be the latest. It runs on the host.
+func (n *node) startedOnCopy() bool {
+	return slices.ContainsFunc(n.host.Cells(), func(c *cell.Cell) bool { return c.Group().MayBeCopy() })
 }
 
 func (n *node) bucketClaim() *offload.Claim {
@@ -61,16 +59,38 @@ func (n *node) bucketClaim() *offload.Claim {
 	}}
 }
 
-func (n *node) renewClaim(ctx context.Context, tier *offload.Tier) {
-	if !n.opening.done.Load() || n.founding.Load() == 0 {
-		return
-	}
-	// A node that is stopping answers neither question.
-	if ready, latest := n.nodesOnceReady() != nil, !n.mayBeCopy(); ctx.Err() == nil {
-		if err := tier.Renew(latest, ready); err != nil && !errors.Is(err, history.ErrUnavailable) { // of which the tier warns
-			n.logger.Warn("cannot save the node's claim on the bucket for history", "error", err)
+const unsavedClaim = "cannot save the node's claim on the bucket for history"
+
+// disownClaim saves that the folder is not the latest, as its replicas no longer show that once they have caught up.
+func (n *node) disownClaim() {
+	if tier := n.store.Tier(); tier != nil {
+		if err := tier.Claim.Disown(); err != nil {
+			n.logger.Warn(unsavedClaim, "error", err)
 		}
 	}
+}
+
+// tendClaim renews it until ctx ends. Before it is made, the other members may at any time say that the folder has been replaced.
+func (n *node) tendClaim(ctx context.Context, tier *offload.Tier) {
+	renewedAt, disowned := time.Now(), false
+	every(ctx, folderInterval, func() {
+		if !n.opening.done.Load() || n.founding.Load() == 0 {
+			return
+		}
+		due := time.Since(renewedAt) >= offload.ClaimInterval
+		ready := due && n.nodesOnceReady() != nil
+		if !disowned && !tier.Claim.Made() {
+			if n.onHost(func() { disowned = n.startedOnCopy() }); disowned {
+				n.disownClaim()
+			}
+		}
+		if due {
+			renewedAt = time.Now()
+			if err := tier.Renew(ready); err != nil && !errors.Is(err, history.ErrUnavailable) { // of which the tier warns
+				n.logger.Warn(unsavedClaim, "error", err)
+			}
+		}
+	})
 }
 
 // branchAt returns the one that the node's replica of a slot is on.

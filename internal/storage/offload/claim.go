@@ -81,19 +81,30 @@ func (c *Claim) rivals() (names []string, known bool) {
 	return nil, false
 }
 
+// Disown is for a data folder that is not known to be the latest. Like a new one, it cannot know its predecessor's
+// stamp, and so takes over the claims that it finds, in this process or a later one. It makes no request.
+func (c *Claim) Disown() error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.stamp != "" {
+		return nil
+	}
+	return c.keep(nil)
+}
+
+// Made reports whether the process has made its claim.
+func (c *Claim) Made() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.stamp != ""
+}
+
 // Renew renews the node's claim, and judges any others on its folder.
-//
-// A data folder that is new, or that is not known to be the latest, cannot know its predecessor's stamp.
-// It takes over the claims that it finds. None is made until the node is ready, when the cluster has gone on with the folder.
-func (t *Tier) Renew(latest, ready bool) error {
+// None is made until the node is ready, when the cluster has gone on with its data folder.
+func (t *Tier) Renew(ready bool) error {
 	c := t.Claim
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if !latest && c.stamp == "" {
-		if err := c.keep(nil); err != nil {
-			return err
-		}
-	}
 	heir := len(c.Saved) == 0
 	if c.stamp == "" && !ready {
 		return nil

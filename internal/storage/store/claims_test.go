@@ -39,7 +39,7 @@ func (c *claimant) boot(id uint64) *claimant {
 func (c *claimant) tend(others ...*claimant) {
 	for range time.Minute / offload.ClaimInterval {
 		for _, o := range append([]*claimant{c}, others...) {
-			check(o.store.tier.Renew(true, true))
+			check(o.store.tier.Renew(true))
 			sweepBucket(o.store, o.store.tier.Node)
 		}
 	}
@@ -77,7 +77,7 @@ func TestObjectsStillGoOnceANodeIsAlone(t *testing.T) {
 	for name, after := range map[string]func(*claimant) *claimant{
 		"two reboots": func(c *claimant) *claimant {
 			c = c.boot(2)
-			check(c.store.tier.Renew(true, true))
+			check(c.store.tier.Renew(true))
 			return c.boot(3)
 		},
 		"a new disk and machine": func(c *claimant) *claimant {
@@ -87,7 +87,7 @@ func TestObjectsStillGoOnceANodeIsAlone(t *testing.T) {
 		"a return to an old folder": func(c *claimant) *claimant {
 			old := c.boot(2)
 			c.uploadAgain()
-			check(old.store.tier.Renew(false, false))
+			check(old.store.tier.Claim.Disown())
 			return old.boot(2)
 		},
 		"a clone that has come and gone": func(c *claimant) *claimant {
