@@ -33,7 +33,7 @@ func writes(args [][]byte) bool { return command.Lookup(args[0]).Flags&command.W
 // Reads and deletes may have any keys. Other writes are split only within a slot, where
 // cluster clients put keys together on their own. An application that does so across
 // slots counts on their being atomic, and is better told that they cannot be. A command that
-// declares no key belongs to no part.
+// declares no key belongs to no part. Any script that writes may send, which makes its whole transaction all or nothing.
 func Splits(commands [][][]byte) (bool, error) {
 	var slot topology.Slot
 	var manySlots, stores bool
@@ -41,6 +41,8 @@ func Splits(commands [][][]byte) (bool, error) {
 		spec := command.Lookup(args[0])
 		keys := spec.Keys(args, nil)
 		if len(keys) == 0 || spec.Flags&command.Guard != 0 || spec.Flags&command.PerKey == 0 && !together(keys) {
+			return false, nil
+		} else if spec.Flags&command.Scripted != 0 && writes(args) {
 			return false, nil
 		}
 		if i == 0 {

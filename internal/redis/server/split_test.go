@@ -69,6 +69,8 @@ func TestWhatIsNeverSplit(t *testing.T) {
 		multi("SET a{x} 1", "HS.REQUIRE a{y} = 0"),
 		multi("GET a{x}", "HS.REQUIRE a{y} = 0"),
 		multi("SET a{x} 1", "SMOVE a{y} a{z} m"),
+		multi("DECR a{x}", "EVAL redis.call([[HS.SEND]],[[INCR]],[[b]]) 1 a{y}"),
+		multi("DECR a{x}", "EVAL redis.call([[HS.]]..ARGV[1],[[INCR]],[[b]]) 1 a{y} SEND"),
 	} {
 		p.play(sameSlot(request + " -> -CROSSSLOT…"))
 	}
