@@ -77,7 +77,7 @@ func (c *Client) Close() error {
 	var errs []error
 	for _, r := range c.regions {
 		for _, n := range r.nodes {
-			errs = append(errs, n.quick.Close(), n.slow.Close(), n.retries.Close(), n.probes.Close())
+			errs = append(errs, n.quick.Close(), n.slow.Close(), n.retries.Close(), n.probes.Close(), n.streams.Close())
 		}
 	}
 	return errors.Join(errs...)
@@ -94,6 +94,8 @@ type request struct {
 	patience time.Duration
 	// crossesRegions is set for writes and strong reads.
 	crossesRegions bool
+	// blocks is set for a read that waits for a stream's changes.
+	blocks bool
 	// once is the ONCE id of a write, and empty for a read.
 	once string
 	// inDoubt says that an attempt under that id may have run.
@@ -126,7 +128,9 @@ func (c *Client) do(ctx context.Context, r request) (any, error) {
 	for backoff := firstBackoff; ctx.Err() == nil && c.closed.Err() == nil; backoff = min(2*backoff, maxBackoff) {
 		n := c.pick()
 		pool := n.quick
-		if failure != nil || r.inDoubt {
+		if r.blocks {
+			pool = n.streams
+		} else if failure != nil || r.inDoubt {
 			pool = n.retries
 		} else if r.crossesRegions {
 			pool = n.slow

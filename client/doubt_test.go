@@ -150,7 +150,7 @@ func TestClosedTLSConnectionsAreNotUsedAgain(t *testing.T) {
 	}()
 	trusted := &tls.Config{RootCAs: x509.NewCertPool()}
 	trusted.RootCAs.AddCert(source.Certificate())
-	pool := newPool(listener.Addr().String(), Options{TLS: trusted})
+	pool := newPool(listener.Addr().String(), Options{TLS: trusted}, poolSize)
 	defer func() { _ = pool.Close() }()
 	for range 2 {
 		if err := errors.Join(pool.Do(t.Context(), "HS.DO").Err(), pool.Do(t.Context(), "HS.DO").Err()); err != nil || len(sockets) != 1 {

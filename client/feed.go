@@ -109,7 +109,7 @@ func (c *Client) consume(ctx context.Context, key, group string, handle func(con
 		return []any{"XREADGROUP", "GROUP", group, consumerName, "COUNT", batchChanges, "BLOCK", blockTime.Milliseconds(), "STREAMS", key, from}
 	}
 	for from, last := "0", int64(0); ; {
-		reply, err := c.do(ctx, request{before: done, args: read(from), again: read("0"), crossesRegions: true, patience: blockTime + replyTimeout})
+		reply, err := c.do(ctx, request{before: done, args: read(from), again: read("0"), blocks: true, patience: blockTime + replyTimeout})
 		if code(err) == "NOGROUP" {
 			return fmt.Errorf("%w: %w", ErrGap, err)
 		} else if err != nil {

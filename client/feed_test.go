@@ -8,6 +8,9 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
+
+	"github.com/redis/go-redis/v9"
 )
 
 // A fakeStream gives a group one entry at a time. Versions have one digit.
@@ -104,4 +107,46 @@ func TestAGroupThatWasLostWithItsFeedGetsAGap(t *testing.T) {
 			t.Errorf("got %v", err)
 		}
 	}
+}
+
+func TestIdleStreamsHoldUpNeitherEachOtherNorAWrite(t *testing.T) {
+	const streams = poolSize + 10
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	arrived := make(chan string)
+	c := connect(t, fakeRegion(t, "west", func(words []string) string {
+		switch words[0] {
+		case "HS.FEED":
+			return fmt.Sprintf("*2\r\n+streams\r\n:%d\r\n", streams)
+		case "XREADGROUP":
+			select {
+			case arrived <- option(words, "STREAMS"):
+			case <-ctx.Done():
+			}
+			<-ctx.Done()
+			return hangUp
+		}
+		return okReply
+	}, "HS.FEED", "XGROUP", "XREADGROUP"))
+	ended := make(chan error)
+	go func() { ended <- c.Consume(ctx, Consumer{Feed: "f", Group: "g"}, nil) }()
+	for waiting := map[string]bool{}; len(waiting) < streams; {
+		select {
+		case key := <-arrived:
+			waiting[key] = true
+		case err := <-ended:
+			t.Fatalf("with %d streams being read: %v", len(waiting), err)
+		}
+	}
+	n := c.regions[0].nodes[0]
+	for _, pool := range []*redis.Client{n.quick, n.slow, n.retries} {
+		if s := pool.PoolStats(); s.TotalConns > s.IdleConns+poolSize/2 {
+			t.Errorf("the streams hold %d connections that other requests need", s.TotalConns-s.IdleConns)
+		}
+	}
+	if _, err := c.Session("").Write(ctx, "k", increment); err != nil {
+		t.Error(err)
+	}
+	cancel()
+	<-ended
 }

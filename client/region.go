@@ -22,8 +22,10 @@ const (
 	dialTimeout  = time.Second
 	// poolSize bounds the requests in flight in each pool. A write holds its
 	// connection for a round trip between regions, so it is generous.
-	poolSize      = 256
-	probeInterval = 250 * time.Millisecond
+	poolSize = 256
+	// streamPoolSize is enough for all streams of all the feeds that a cluster may have.
+	streamPoolSize = 16 << 10
+	probeInterval  = 250 * time.Millisecond
 	// slowReply is less than a write takes if its node has to pass it to another region's cell.
 	slowReply = time.Second
 )
@@ -43,7 +45,9 @@ type node struct {
 	// Requests for a dark home hold their connections again and again, so neither first
 	// attempts nor probes share a pool with them.
 	retries, probes *redis.Client
-	down            atomic.Bool
+	// Each stream that is being consumed holds a connection of this pool while it waits for changes.
+	streams *redis.Client
+	down    atomic.Bool
 	// passesOn says that its region does not serve for itself, so that its answers are slow.
 	passesOn atomic.Bool
 	probing  atomic.Bool
@@ -53,8 +57,9 @@ func newRegion(description Region, options Options) *region {
 	r := &region{probeKey: "{" + description.Name + "/homestead-client-probe}"}
 	for _, addr := range description.Addrs {
 		r.nodes = append(r.nodes, &node{
-			region: r, quick: newPool(addr, options), slow: newPool(addr, options),
-			retries: newPool(addr, options, markStored), probes: newPool(addr, options),
+			region: r, quick: newPool(addr, options, poolSize), slow: newPool(addr, options, poolSize),
+			retries: newPool(addr, options, poolSize, markStored), probes: newPool(addr, options, poolSize),
+			streams: newPool(addr, options, streamPoolSize),
 		})
 	}
 	return r
@@ -73,14 +78,14 @@ func forbidMoves(ctx context.Context, conn *redis.Conn) error {
 }
 
 // newPool takes the steps with which each connection begins.
-func newPool(addr string, options Options, steps ...func(context.Context, *redis.Conn) error) *redis.Client {
+func newPool(addr string, options Options, size int, steps ...func(context.Context, *redis.Conn) error) *redis.Client {
 	settings := &redis.Options{
 		Addr:      addr,
 		Username:  options.Username,
 		Password:  options.Password,
 		TLSConfig: options.TLS,
 		Protocol:  2,
-		PoolSize:  poolSize,
+		PoolSize:  size,
 		// Client.do retries, because it has to know what became of each attempt.
 		MaxRetries:               -1,
 		DialerRetries:            1,
