@@ -41,7 +41,7 @@ func laneCalls(kind call.Kind, cluster *topology.Cluster, lanes topology.RegionS
 
 // streamCall returns a call for one of a feed's streams.
 func streamCall(kind call.Kind, op event.Op, f *event.Feed, number int, batch []byte) *call.Call {
-	key, brief := f.Key(number), event.Feed{ID: f.ID, RetainSeconds: f.RetainSeconds}
+	key, brief := f.Key(number), event.Feed{ID: f.ID, RetainSeconds: f.RetainSeconds, Snapshot: f.Snapshot}
 	return newCall(kind, partition.Of(key), command.RelayProgram(op, key, event.Encode(&brief), batch))
 }
 

@@ -40,7 +40,8 @@ func (r *Runner) noteDropped(note *event.Dropped, lostGroups []uint64) {
 	r.put(store.Members, r.ownKey(catalogPrefix), event.Encode(note))
 }
 
-// succeeds reports whether a new group is the first to take the name of one that was lost with an earlier feed.
+// succeeds reports whether a new group is the first to take the name of one that was lost with an earlier feed,
+// and has no snapshot to begin again from.
 func (s *stream) succeeds(g *group) bool {
 	note, own := s.r.dropped(), KeyHash(groupRows.named(g.name))
 	if !slices.Contains(note.Groups, own) {
@@ -48,7 +49,7 @@ func (s *stream) succeeds(g *group) bool {
 	}
 	note.Groups = slices.DeleteFunc(note.Groups, func(lost uint64) bool { return lost == own })
 	s.r.noteDropped(note, nil)
-	return true
+	return !note.Rebuilt
 }
 
 // noteOfFeed returns the note for a stream that a restore leaves out, given its record and all members by their ids.

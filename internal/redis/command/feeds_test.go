@@ -607,3 +607,44 @@ func TestADateGivesAGapAfterARestoreToBeforeTheFeed(t *testing.T) {
 		restored.check("xread streams feed:{f:0} 1800000000000", "-GAP …")
 	})
 }
+
+func TestANewGroupHasTimeForItsFirstReadAtAFeedsFirstExpiry(t *testing.T) {
+	h := newFedHome(t)
+	s := h.stream
+	for range 10 {
+		h.relay(program(Single, "set {p}a 1"))
+		s.env.NowMillis += 30_000
+	}
+	s.env.NowMillis += 3290_000
+	s.check("xgroup create feed:{f:0} g 0", "+OK")
+	for _, left := range []string{":10", ":9", ":8"} {
+		h.onStream(event.Tend, nil)
+		s.check("xlen feed:{f:0}", left)
+		s.env.NowMillis += 25_000
+	}
+	s.check("xreadgroup group g c count 1 streams feed:{f:0} >", "*1 …")
+}
+
+func TestAGroupThatWasLostBeginsAgainFromASnapshot(t *testing.T) {
+	h := newFedHome(t)
+	s := h.stream
+	s.env.Format = event.GroupsSince
+	renew := func(snapshot bool) {
+		h.onStream(event.Remove, nil)
+		h.feed.ID, h.feed.Snapshot, h.cursor = h.feed.ID+1, snapshot, event.Cursor{}
+		h.onStream(event.Open, nil)
+		h.relay(program(Single, "set {p}a 1"))
+	}
+	resume := func(want string) {
+		t.Helper()
+		s.check("xgroup create feed:{f:0} g 0 resume", "+OK")
+		s.check("xreadgroup group g c streams feed:{f:0} >", want)
+	}
+	for range 3 {
+		renew(true)
+		resume("*1 …")
+	}
+	renew(true)
+	renew(false)
+	resume("-GAP …")
+}

@@ -130,7 +130,7 @@ func (r *Runner) runOnFeed(op event.Op, key, feed, batch []byte) (result []byte,
 	dropped := s.feed > f.ID || s.feed < f.ID && event.FeedID(r.dropped().Version) >= f.ID
 	unopened := s.feed < f.ID && !dropped
 	if unopened && op != event.Remove && op != event.Untended {
-		err = s.openFor(f.ID)
+		err = s.openFor(&f)
 	}
 	switch {
 	case dropped && op == event.Open:
@@ -171,14 +171,18 @@ func (r *Runner) runOnFeed(op event.Op, key, feed, batch []byte) (result []byte,
 
 // openFor keeps the groups of a stream that has never had an entry, as consumers may have started first, with MKSTREAM.
 // A reader that comes with an ID of some earlier feed gets an error.
-func (s *stream) openFor(id event.FeedID) error {
+func (s *stream) openFor(f *event.Feed) error {
 	if !s.exists || s.fed {
 		s.become(streamKind)
 		s.streamSummary = streamSummary{}
 	} else if s.kind != streamKind || s.added > 0 || !s.lastID.zero() {
 		return replyError(LoadExistsCode + " the key '" + quote(s.key) + "' exists, and the feed needs it")
 	}
-	s.fed, s.deadline, s.feedSummary = true, 0, feedSummary{feed: id, founding: s.r.env.Founding, lost: s.takeID()}
+	s.fed, s.deadline, s.feedSummary = true, 0, feedSummary{feed: f.ID, founding: s.r.env.Founding, lost: s.takeID()}
+	if note := s.r.dropped(); len(note.Groups) > 0 {
+		note.Rebuilt = f.Snapshot
+		s.r.noteDropped(note, nil)
+	}
 	for _, g := range s.groups() {
 		g.lastDelivered = s.lost
 		s.store(g.row())

@@ -299,6 +299,8 @@ type Dropped struct {
 	Catalog
 	// Groups are hashes of the names of those that were lost, until they are created again.
 	Groups []uint64
+	// Rebuilt says that the stream's present feed has a snapshot, which makes up for what they have missed.
+	Rebuilt bool
 }
 
 // GroupsSince is the format that brought those.
@@ -308,6 +310,7 @@ const GroupsSince wire.Version = 7
 func (d *Dropped) Code(c *wire.Codec) {
 	if d.Catalog.Code(c); c.Since(GroupsSince) {
 		wire.Ints(c, &d.Groups, math.MaxInt)
+		c.Bool(&d.Rebuilt)
 	}
 }
 
