@@ -19,7 +19,13 @@ const (
 	RegionsBehind = Overload + "disks or other regions are behind with storing the shard's writes"
 )
 
-// Overloaded reports whether a call was refused for such a cause.
+// The causes for which a call's time runs out once it has been sent to its home.
+const (
+	Unconfirmed = "the partition's home did not confirm in time"
+	TooLate     = "the write reached the partition's home too late"
+)
+
+// Overloaded reports whether a call was refused for overload.
 func (r *Result) Overloaded() bool {
 	return r.Outcome == Refused && bytes.HasPrefix(r.Reply, []byte(Overload))
 }

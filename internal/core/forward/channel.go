@@ -8,6 +8,7 @@ import (
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/core/inflight"
 	"github.com/homestead-db/homestead/internal/core/lane"
+	"github.com/homestead-db/homestead/internal/core/wait"
 )
 
 const (
@@ -39,7 +40,11 @@ type channel struct {
 	ranUpTo   lane.Position      // of the last of those
 	responded []uint64           // from another region
 
-	window inflight.Window[*Request]
+	window     inflight.Window[*Request]
+	congestion congestion
+	// deferrables are in the window, and vacated is the event that the last of them has left.
+	deferrables int
+	vacated     wait.Event[*Request]
 
 	expireAt    time.Duration // no deadline is earlier
 	resendAt    time.Duration
@@ -54,10 +59,13 @@ type result struct {
 }
 
 func (f *Forwarder) openChannel(id lane.ID, tenure lane.Position) {
+	ch := &channel{id: f.env.Random(), lane: id, tenure: tenure, unsettled: make(map[uint64]int)}
 	if old := f.channels[id]; old != nil {
 		old.window.CallAll(&f.waiting)
+		f.waiting.Wake(&old.vacated)
+		ch.congestion = old.congestion // which may be what has ended the tenure
 	}
-	f.channels[id] = &channel{id: f.env.Random(), lane: id, tenure: tenure, unsettled: make(map[uint64]int)}
+	f.channels[id] = ch
 }
 
 // enter counts a request as sent.
@@ -77,7 +85,7 @@ func (ch *channel) enter(r *Request, moves uint32, logged, paced bool, now time.
 		ch.unlogged++
 	}
 	if r.inWindow = paced; paced {
-		ch.window.Enter(inflight.LoadOf(r.bytes))
+		ch.enterWindow(r)
 	}
 	ch.expireAt = min(ch.expireAt, r.Deadline)
 }
@@ -194,17 +202,27 @@ func (f *Forwarder) expire(ch *channel, now time.Duration) {
 // resend repeats a channel's requests, as the oldest seems to have been lost.
 func (f *Forwarder) resend(ch *channel, home topology.Region, now time.Duration) {
 	f.logger.Debug("repeating forwarded calls that seem lost")
-	var floor uint64
+	var due []*Request
 	for _, r := range ch.sent.All() {
-		if r == nil || r.known || r.ran || r.term != f.term {
-			continue
+		if r != nil && !r.known && !r.ran && r.term == f.term {
+			due = append(due, r)
 		}
+	}
+	for len(due) > 0 && due[len(due)-1].deferrable() { // a placeholder might overtake it, and is of use to no other
+		due = due[:len(due)-1]
+	}
+	var floor uint64
+	for _, r := range due {
 		if floor == 0 {
 			floor = r.sequence
 		}
 		if r.large() {
 			ch.resendAt = now + largeTrip
 		}
-		f.leader.Send(home, f.messageFor(r, floor, true))
+		if r.deferrable() {
+			f.leader.Send(home, f.placeholderFor(r, floor))
+		} else {
+			f.leader.Send(home, f.messageFor(r, floor, true))
+		}
 	}
 }

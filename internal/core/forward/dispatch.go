@@ -108,8 +108,10 @@ func (f *Forwarder) sendHome(r *Request, detour bool, now time.Duration) (held b
 		return true
 	}
 	paced := !local && r.Kind.Changes()
-	if paced && !ch.window.Admits(r.bytes, r.lined) {
-		return f.awaitRoom(r, ch, state.Trip, now)
+	if paced && ch.defers(r, now) {
+		return f.awaitRoom(r, ch, &ch.vacated, state.Trip, now)
+	} else if paced && !ch.window.Admits(r.bytes, r.lined) {
+		return f.awaitRoom(r, ch, ch.window.Line(r.bytes), state.Trip, now)
 	}
 	if !local {
 		if verdict, cause := f.clear(r, state, now); verdict == flow.NotYet {

@@ -1,0 +1,15 @@
+# A backlog of sends or changes collapsed a link
+
+A model found it twice, testing sends and feeds on real TCP. The links of one region carried 1 MB/s. Of sixty sends of 200 kB, 27 had run after 91 s, and the links had carried 246 MB. A feed did the same with 20 MB of changes. Half of other users' writes to that region failed meanwhile, and it did not end with the load.
+
+**Cause.** A channel repeated every request under 256 KiB each 200 ms, beyond a round trip, while TCP still had the first copy. Once the queue was longer than a call's time, everything arrived too late. Each call was then made again after 100 ms. One that had waited in its window's line left with only 500 ms to go.
+
+**Fix.** One mechanism serves both, in `forward/congestion.go`. Such calls are not repeated, leave only with most of their time, and back off once they are slow. The channel knows the home, which a courier does not, so one slow region delays no other.
+
+The first attempt only spaced the repeats out, and backed off after timeouts. That passed in the simulation, and still collapsed on real TCP. It missed the calls that the home refused as too late, and forgot its pause at each takeover.
+
+**Cost.** A delivery of over 4 KiB that is lost takes up to 2 s longer. A link on which one takes over half a second is not kept full.
+
+**What is left.** The sixty sends take about 70 s, where 12 would do. For the first 40 s, the lagging region fetches the senders' 12 MB of log about four times over. Clients' own writes of that size are still repeated.
+
+**Tests.** `TestABacklogOfSendsDrainsOverASlowLink` and `TestAFeedsBacklogDrainsOverASlowLink` in `internal/lab/sim`, those in `internal/core/forward/congestion_test.go`, and `events/send_backlog_collapses_a_link.py` and `events/feed_backlog_collapses_a_link.py`.
