@@ -36,7 +36,7 @@ type announcement struct {
 // A chore is a step that is repeated until it succeeds.
 type chore struct {
 	obstacle
-	busy              bool
+	busy, heavy       bool // see noteHeavy
 	dueAt, failedFrom time.Duration
 }
 
@@ -50,7 +50,11 @@ func (p *pump) attempt(c *chore, k *call.Call, then func(resp.Value)) {
 	}
 	p.call(k, func(reply resp.Value, err error) {
 		now := p.env.Now()
-		c.note(err, now-began)
+		if c.heavy {
+			c.noteHeavy(err, now-began)
+		} else {
+			c.note(err, now-began)
+		}
 		if c.busy = false; err == nil {
 			then(reply)
 		} else {
@@ -124,7 +128,7 @@ func (p *pump) scanPage(s *snapshot) {
 
 func (g *page) add(key []byte) {
 	if n := len(g.todo); n == 0 || string(partition.Of(g.todo[n-1].keys[0])) != string(partition.Of(key)) {
-		g.todo = append(g.todo, new(announcement))
+		g.todo = append(g.todo, &announcement{chore: chore{heavy: true}})
 	}
 	last := g.todo[len(g.todo)-1]
 	last.keys = append(last.keys, key)
@@ -135,10 +139,13 @@ func (p *pump) announce(f *event.Feed, a *announcement) {
 	if a.cause != nil || a.gaveWay { // so that only the key that is to blame goes without its value
 		keys = keys[:1]
 	}
-	if a.givesWay {
+	name := partition.Of(keys[0])
+	if a.probes {
+		keys = nil
+	} else if a.givesWay {
 		op = event.Mention
 	}
-	p.attempt(&a.chore, writeTo(partition.Of(keys[0]), op, append([][]byte{event.Encode(f)}, keys...)...), func(count resp.Value) {
+	p.attempt(&a.chore, writeTo(name, op, append([][]byte{event.Encode(f)}, keys...)...), func(count resp.Value) {
 		done, _ := strconv.Atoi(string(count.Bytes))
 		a.keys = a.keys[done:]
 	})

@@ -160,10 +160,15 @@ func (c *courier) deliver(q *queue, date clock.Date) {
 		if err == nil {
 			err = event.Decode(reply.Bytes, &receipt)
 		}
-		if q.note(err, c.env.Now()-began); len(parcel.Sends) > 1 { // any of which may be to blame
+		switch took := c.env.Now() - began; {
+		case len(parcel.Sends) > 1: // any of which may be to blame
 			q.obstacle = obstacle{cause: err}
+		case size >= heavyBytes:
+			q.noteHeavy(err, took)
+		default:
+			q.note(err, took)
 		}
-		if err != nil {
+		if q.cause != nil {
 			q.retryAt, q.most = c.env.Now()+retryPause, (len(parcel.Sends)+3)/4
 			if c.paused.Push(q); !q.stuck && !q.route.open && c.env.Now()-q.movedAt > stuckTime {
 				c.stick(q)
@@ -184,10 +189,12 @@ func (c *courier) deliver(q *queue, date clock.Date) {
 
 func (q *queue) callFor(parcel *event.Parcel) *call.Call {
 	first := &parcel.Sends[0]
-	if !q.givesWay {
+	if q.probes {
+		return writeTo(first.To, event.Deliver, event.Encode(new(event.Parcel)))
+	} else if !q.givesWay {
 		return writeTo(first.To, event.Deliver, event.Encode(parcel))
 	}
-	*first = command.GiveUp(*first, q.cause.Error())
+	*first = command.GiveUp(*first, q.cause.Error(), q.timeouts >= maxTimeouts)
 	return writeTo(first.To, event.Abandon, event.Encode(parcel))
 }
 

@@ -37,3 +37,23 @@ func TestShardsThatAreDownLeaveRoomForOthersSends(t *testing.T) {
 		t.Error("a route has no share of its own, or an endless one")
 	}
 }
+
+func TestAStepThatTimesOutGivesWayOnlyIfItsProbesSucceed(t *testing.T) {
+	timeout := errors.New(call.Unconfirmed)
+	var o obstacle
+	for range 1000 {
+		o.noteHeavy(timeout, call.Timeout)
+	}
+	if o.noteHeavy(nil, 0); o.givesWay || o.probes {
+		t.Fatal("the step is not tried again after an outage")
+	}
+	o.noteHeavy(nil, 0)
+	var spent time.Duration
+	for ; !o.givesWay && spent < time.Hour; spent += call.Timeout + 2*retryPause {
+		o.noteHeavy(timeout, call.Timeout)
+		o.noteHeavy(nil, 0)
+	}
+	if spent < tooSlowTime || spent > tooSlowTime+5*time.Second {
+		t.Errorf("it gave way after %v", spent)
+	}
+}

@@ -1,6 +1,7 @@
 package outbox
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -166,7 +167,10 @@ func (o *outlet) send(b *batch, began time.Duration) {
 		b.encode()
 	}
 	encoded, large := b.encoded, b == o.batches[0] && b.bytes > batchBytes
-	if large && o.obstacle.givesWay {
+	probe := large && o.obstacle.probes
+	if probe {
+		encoded = event.Encode(&event.Batch{Shard: b.Shard})
+	} else if large && o.obstacle.givesWay {
 		encoded = b.abridged()
 	}
 	c := streamCall(call.Write, event.Append, &o.feed, o.number, encoded)
@@ -175,7 +179,10 @@ func (o *outlet) send(b *batch, began time.Duration) {
 	o.pump.callInOrder(c, func(_ resp.Value, err error) {
 		now := o.pump.env.Now()
 		if o.calls--; large {
-			o.obstacle.note(err, now-began)
+			o.obstacle.noteHeavy(err, now-began)
+		}
+		if probe {
+			err = cmp.Or(err, errTooHeavy)
 		}
 		if o.trouble = err; err == nil {
 			o.movedAt, o.date = now, b.date

@@ -50,14 +50,7 @@ func eval(r *Runner, args [][]byte) error {
 	}
 	brief := r.env.Brevity.bounds()
 	source, patterns := Unbind(args[1])
-	if brief && (r.stepsLeft < briefScriptSteps || script.SlowToLoad(source)) {
-		r.exceed(errTooManySteps)
-		return r.refusal
-	}
-	s, err := script.Compiled.Load(source)
-	if errors.Is(err, script.ErrBusy) || errors.Is(err, script.ErrTime) {
-		r.stopScript(err)
-	}
+	s, err := r.compile(source)
 	if err != nil {
 		return err
 	}
@@ -92,6 +85,31 @@ func eval(r *Runner, args [][]byte) error {
 	})
 	if r.command, r.scriptBytes = spec, 0; stopped != nil {
 		r.stopScript(stopped)
+	}
+	return err
+}
+
+func (r *Runner) compile(source []byte) (*script.Script, error) {
+	if r.env.Brevity.bounds() && (r.stepsLeft < briefScriptSteps || script.SlowToLoad(source)) {
+		r.exceed(errTooManySteps)
+		return nil, r.refusal
+	}
+	s, err := script.Compiled.Load(source)
+	if errors.Is(err, script.ErrBusy) || errors.Is(err, script.ErrTime) {
+		r.stopScript(err)
+	}
+	return s, err
+}
+
+// checkSentScript refuses a script in a script's send where a socket would refuse it in a client's.
+func (r *Runner) checkSentScript(args [][]byte) error {
+	if _, err := Receiver(args); err != nil || r.receiving || Lookup(args[0]).Flags&Scripted == 0 {
+		return err
+	}
+	source, _ := Unbind(args[1])
+	s, err := r.compile(source)
+	if err == nil && s.NoWrites {
+		return errSendsNoWrite("eval_ro")
 	}
 	return err
 }
@@ -204,6 +222,11 @@ func (h *scriptHost) run(words [][]byte) error {
 		return r.refusal
 	case h.keys != nil:
 		if words, err = h.keys.admit(spec, words); err != nil {
+			return err
+		}
+	}
+	if spec.Name == SendName {
+		if err := r.checkSentScript(words[1:]); err != nil {
 			return err
 		}
 	}

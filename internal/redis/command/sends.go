@@ -39,6 +39,10 @@ const (
 	senderBytes     = 16
 )
 
+func errSendsNoWrite(name string) error {
+	return replyError("ERR HS.SEND takes a command that writes and does not block, so not '" + name + "'")
+}
+
 // Receiver returns the partition in which a command would run, or why it cannot be sent.
 func Receiver(args [][]byte) ([]byte, error) {
 	spec := Lookup(args[0])
@@ -48,7 +52,7 @@ func Receiver(args [][]byte) ([]byte, error) {
 	case !spec.CheckArity(len(args)):
 		return nil, errArity(spec.Name)
 	case spec.run == nil || spec.Flags&Write == 0 || spec.Flags&(Admin|Guard|Blocks) != 0 || spec.Name == "evalsha":
-		return nil, replyError("ERR HS.SEND takes a command that writes and does not block, so not '" + spec.Name + "'")
+		return nil, errSendsNoWrite(spec.Name)
 	case (&event.Send{Command: args}).Size() > event.MaxSendBytes:
 		return nil, errSendTooLarge
 	}
@@ -207,14 +211,14 @@ func failureOf(s *event.Send, cause string) [][]byte {
 	return words
 }
 
-// GiveUp returns what event.Abandon takes in place of a send. That is small enough for any link.
-func GiveUp(s event.Send, cause string) event.Send {
+// GiveUp returns what event.Abandon takes in place of a send. That is abridged if it is large, or if it must be.
+func GiveUp(s event.Send, cause string, abridge bool) event.Send {
 	if isFailure(&s, []byte(event.ErrorsKey)) {
 		return s
 	} else if !isFailure(&s, event.ErrorsKeyOf(s.To)) {
 		s.Command = failureOf(&s, "ERR "+cause)
 	}
-	if s.Size() > pieceBytes {
+	if abridge || s.Size() > pieceBytes {
 		s.Command = slices.Clone(s.Command[:min(len(s.Command), failureError+1+2*keptWords)])
 		for i := failureError; i < len(s.Command); i++ {
 			s.Command[i] = s.Command[i][:min(len(s.Command[i]), keptBytes)]

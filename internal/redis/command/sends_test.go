@@ -94,7 +94,7 @@ func TestASendThatFailsHoldsNoOtherUp(t *testing.T) {
 	pass(receiver, sender, event.ErrorsKey+":{p}", "*14 $4 from $1 p $2 to $1 q $4 time $13 1800000000000 $5 error $65 WRONGTYPE …")
 	errors.check("set "+event.ErrorsKey+" mistake", "+OK")
 	errors.expect(parcel(event.Deliver, 0, sender.outbox()), "-WRONGTYPE …")
-	errors.expect(parcel(event.Abandon, 0, []event.Send{GiveUp(sender.outbox()[0], "WRONGTYPE")}), "-WRONGTYPE …")
+	errors.expect(parcel(event.Abandon, 0, []event.Send{GiveUp(sender.outbox()[0], "WRONGTYPE", false)}), "-WRONGTYPE …")
 	errors.check("del "+event.ErrorsKey, ":1")
 	pass(sender, errors, event.ErrorsKey, "*8 $4 from $1 p $2 to $1 q $4 time $13 1800000000000 $3 key $25 homestead:send-errors:{p}")
 }
@@ -166,6 +166,9 @@ func TestAScriptsPaymentIsAllOrNothing(t *testing.T) {
 		debit + "error()redis.call([[HS.Send]],'incr','{r}')",
 		debit + "error()redis.call(ARGV[1],'incr','{r}')",
 		debit + "redis.call('hs.send','incr')",
+		debit + "redis.call('hs.send','eval','return(',1,'{r}')",
+		debit + "redis.pcall('hs.send','eval','return(',1,'{r}')",
+		debit + `redis.call('hs.send','eval','#!lua\32flags=no-writes\10',1,'{r}')`,
 		debit + "redis.call('hs.'..'send','incr',nil)",
 		debit + "redis.pcall('hs.'..'send','get','{r}')",
 		debit + "redis.pcall('hs.send','set','{r}',('x'):rep(2^21))",
