@@ -12,4 +12,4 @@ The first attempt only spaced the repeats out, and backed off after timeouts. Th
 
 **What is left.** The sixty sends take about 70 s, where 12 would do. For the first 40 s, the lagging region fetches the senders' 12 MB of log about four times over. Clients' own writes of that size are still repeated.
 
-**Tests.** `TestABacklogOfSendsDrainsOverASlowLink` and `TestAFeedsBacklogDrainsOverASlowLink` in `internal/lab/sim`, those in `internal/core/forward/congestion_test.go`, and `events/send_backlog_collapses_a_link.py` and `events/feed_backlog_collapses_a_link.py`.
+**Tests.** `TestABacklogOfSendsDrainsOverASlowLink` in `internal/lab/sim`, those in `internal/core/forward/congestion_test.go`, and `events/send_backlog_collapses_a_link.py` and `events/feed_backlog_collapses_a_link.py`.
