@@ -148,5 +148,7 @@ func TestIdleStreamsHoldUpNeitherEachOtherNorAWrite(t *testing.T) {
 		t.Error(err)
 	}
 	cancel()
-	<-ended
+	if err := <-ended; !errors.Is(err, context.Canceled) {
+		t.Error(err)
+	}
 }
