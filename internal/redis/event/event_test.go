@@ -16,6 +16,9 @@ func TestAValueTakesFormat7OnlyIfItHasTo(t *testing.T) {
 	if Encode(whole)[0] != 0x86 || !bytes.Equal(Encode(&Source{Cursor: cursor}), Encode(&cursor)) {
 		t.Error("a node of format 6 could not read a whole batch, or its cursor")
 	}
+	if Encode(&Progress{Stragglers: []Stream{{4, 5}}})[0] != 0x87 {
+		t.Error("format 6 would drop the stragglers")
+	}
 	zeros := strings.Repeat("00", 21)
 	for want, got := range map[string][]byte{
 		"870000" + strings.Repeat("000000"+zeros, 2) + "000100010203000400": Encode(part),

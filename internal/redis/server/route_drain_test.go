@@ -144,12 +144,20 @@ func (r routedRig) awaitDrain(t *testing.T) topology.Drained {
 }
 
 func TestABacklogHoldsUpOnlyItsOwnSlots(t *testing.T) {
+	t.Run("in one batch", func(t *testing.T) { testBacklog(t, 3) })
+	t.Run("in two", func(t *testing.T) { testBacklog(t, 2) })
+}
+
+func testBacklog(t *testing.T, atOnce int) {
 	r, p := startDrainedRig(t, time.Hour)
 	r.backend.hold()
-	p.send("INCR b", "DBSIZE")
+	requests := []string{"INCR b", "DBSIZE", "INCR c"}
+	p.send(requests[:atOnce]...)
 	first := r.backend.take(t, 1)
-	p.send("INCR c")
-	r.awaitConn("it has arrived", func(c *conn) bool { return c.socket.Unread()+c.backlog.bytes > 0 })
+	if atOnce < len(requests) {
+		p.send(requests[atOnce:]...)
+		r.awaitConn("it has arrived", func(c *conn) bool { return c.socket.Unread()+c.backlog.bytes > 0 })
+	}
 	defer p.expect("1", "…", "1")
 	defer r.backend.answer(first)
 	if got := r.awaitDrain(t).Redirects; len(got) != 1 || got[0] != redirect.Queued(slotC) {
