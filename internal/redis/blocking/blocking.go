@@ -9,6 +9,7 @@ package blocking
 import (
 	"container/list"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -43,8 +44,9 @@ type Room struct {
 
 // A line is the clients that wait for one condition, in the order of their arrival.
 type line struct {
-	name    string
-	waiters list.List
+	name      string
+	condition [][]byte
+	waiters   list.List
 	// trying counts those that have been called, and have yet to say how that went.
 	trying sync.WaitGroup
 	futile bool // some of those are back
@@ -83,7 +85,9 @@ func (r *Room) Join(backend Backend, name []byte, wait *command.Wait, wake func(
 			r.lines[key] = l
 			request := call.Request{Stream: call.Stream(rand.Uint64()), Slot: partition.Slot(name), Partition: name}
 			Ask(&request, condition)
-			go r.serve(l, backend, request.Clone())
+			own := request.Clone()
+			l.condition = own.Program.Commands[0]
+			go r.serve(l, backend, own)
 		}
 		if w.places[l] == nil {
 			w.places[l] = l.waiters.PushBack(w)
@@ -166,6 +170,9 @@ func (r *Room) callFirst(l *line, n int) bool {
 	l.futile = false
 	for place := l.waiters.Front(); place != nil && n > 0; place = place.Next() {
 		w := place.Value.(*Waiter)
+		if w.takes > n && place != l.waiters.Front() {
+			break // as its attempt could come first, and take the others' elements
+		}
 		w.callers, n = append(w.callers, l), n-w.takes
 		l.trying.Add(1)
 		w.wake()
@@ -178,6 +185,19 @@ func (w *Waiter) Called() bool {
 	w.room.mu.Lock()
 	defer w.room.mu.Unlock()
 	return len(w.callers) > 0
+}
+
+// Contested returns the conditions of the lines that have not called the client, and have others ahead of it.
+// While one is met, its attempt could take what is theirs.
+func (w *Waiter) Contested() (conditions [][][]byte) {
+	w.room.mu.Lock()
+	defer w.room.mu.Unlock()
+	for l, place := range w.places {
+		if place != l.waiters.Front() && !slices.Contains(w.callers, l) {
+			conditions = append(conditions, l.condition)
+		}
+	}
+	return conditions
 }
 
 // Refusal returns the cause, if it has long been unknown whether anything has come for the client.

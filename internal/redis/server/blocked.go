@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"math"
+	"slices"
 
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/redis/admission"
@@ -41,6 +42,9 @@ func (c *conn) executeBlocking(name []byte, spec *command.Spec, args [][]byte) {
 	inVain := func(result *call.Result) bool {
 		return foundNothing(result) || result.Outcome == call.Refused || result.Outcome == call.Unknown && spec.Flags&command.Write == 0
 	}
+	isOthers := func(condition [][]byte) bool {
+		return c.isMet(name, condition, func(out []byte, _ *call.Result) []byte { return out })
+	}
 	for refusal := (shape{readOnly: spec.Flags&command.Write == 0}); ; waiter.Stay() {
 		var denied error
 		c.await(func() bool {
@@ -60,7 +64,7 @@ func (c *conn) executeBlocking(name []byte, spec *command.Spec, args [][]byte) {
 			c.timeOut(name, spec, args, wait.Condition)
 		case waiter.Refusal() != nil:
 			c.refuse(refusal, waiter.Refusal())
-		case c.attempt(name, spec, args, inVain):
+		case slices.ContainsFunc(waiter.Contested(), isOthers), c.attempt(name, spec, args, inVain):
 			continue
 		}
 		return
@@ -69,22 +73,30 @@ func (c *conn) executeBlocking(name []byte, spec *command.Spec, args [][]byte) {
 
 // timeOut ends a wait. Saying that nothing came is a read like any other, and is refused where that would be.
 func (c *conn) timeOut(name []byte, spec *command.Spec, args, condition [][]byte) {
-	k, ended, came := c.prepare(call.Read, name), false, false
+	came := c.isMet(name, condition, func(out []byte, result *call.Result) []byte {
+		if result.Outcome != call.Answered {
+			return appendResult(out, result)
+		}
+		return resp.AppendNullArray(out, c.resp3)
+	})
+	if came && c.attempt(name, spec, args, foundNothing) {
+		c.work.out = resp.AppendNullArray(c.work.out, c.resp3)
+	}
+}
+
+// isMet reads whether a condition is. If it is not, or the read fails, a function renders the result.
+func (c *conn) isMet(name []byte, condition [][]byte, otherwise func([]byte, *call.Result) []byte) (met bool) {
+	k, ended := c.prepare(call.Read, name), false
 	blocking.Ask(&k.Request, condition)
 	program := k.Program
 	c.dispatch(shape{render: func(out []byte, result *call.Result) []byte {
-		switch ended = true; {
-		case result.Outcome != call.Answered || string(result.Reply) == sessionEnded:
-			return appendResult(out, result)
-		case program.Unmet(result.Reply):
-			return resp.AppendNullArray(out, c.resp3)
+		if ended, met = true, result.Outcome == call.Answered && !program.Unmet(result.Reply); met {
+			return out
 		}
-		came = true
-		return out
+		return otherwise(out, result)
 	}})
-	if c.await(func() bool { return ended }); came && c.attempt(name, spec, args, foundNothing) {
-		c.work.out = resp.AppendNullArray(c.work.out, c.resp3)
-	}
+	c.await(func() bool { return ended })
+	return met
 }
 
 func foundNothing(result *call.Result) bool {

@@ -161,3 +161,20 @@ func TestClientsThatShareAKeyAreServedInTurn(t *testing.T) {
 		})
 	}
 }
+
+func TestALaterWaiterLeavesAnEarlierOneItsJob(t *testing.T) {
+	r := startRig(t, nil)
+	first, second := r.block("BLPOP {q}a 0"), r.block("BLPOP {q}a {q}b 0")
+	r.backend.hold()
+	reads := r.backend.take(t, 2)
+	if string(reads[0].Program.Commands[0][1]) == "{q}a" {
+		slices.Reverse(reads)
+	}
+	r.dial().play("RPUSH {q}a 1 -> 1\nRPUSH {q}b 2 -> 1")
+	r.backend.hold()
+	r.backend.answer(reads[:1]) // so that the second is called first
+	r.resume()
+	r.backend.answer(reads[1:])
+	second.expect(`["{q}b" "2"]`)
+	first.expect(`["{q}a" "1"]`)
+}
