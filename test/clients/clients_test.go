@@ -68,12 +68,13 @@ func TestCheckoutOutlivesANode(t *testing.T) {
 // shopAndCheck sees that the user pays exactly once, however many tries it takes.
 func shopAndCheck(ctx context.Context, shop shopper, witness *redis.Client, user string, retry bool) error {
 	for {
+		stoodStill := watchForStalls()
 		balance, err := shop(ctx, user)
 		var order string
 		if err == nil {
 			order, err = witness.Get(ctx, "order:{"+user+"}").Result()
 		}
-		switch {
+		switch retry = stoodStill() || retry; {
 		case err == redis.Nil || err == nil && (balance != "400" || order != "kettle"):
 			return fmt.Errorf("the balance is %q and the order %q", balance, order)
 		case err == nil || !retry:
@@ -84,5 +85,28 @@ func shopAndCheck(ctx context.Context, shop shopper, witness *redis.Client, user
 			return err
 		case <-time.After(100 * time.Millisecond):
 		}
+	}
+}
+
+// watchForStalls returns a function to call once, which reports whether this process has since stood still for a second.
+// Then its host has, and nodes rightly refuse what has waited that long.
+func watchForStalls() (stoodStill func() bool) {
+	ended, verdict := make(chan struct{}), make(chan bool)
+	go func() {
+		stalled := false
+		for watching := true; watching; {
+			began := time.Now()
+			select {
+			case <-ended:
+				watching = false
+			case <-time.After(10 * time.Millisecond):
+			}
+			stalled = stalled || time.Since(began) > time.Second
+		}
+		verdict <- stalled
+	}()
+	return func() bool {
+		close(ended)
+		return <-verdict
 	}
 }

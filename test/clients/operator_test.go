@@ -1,6 +1,7 @@
 package clients
 
 import (
+	"bytes"
 	"os/exec"
 	"syscall"
 	"testing"
@@ -24,13 +25,20 @@ func (o operator) stop(i int) {
 	await(o.t, node.Name+" to exit", func() bool { return o.node(i).State != dev.Running })
 }
 
-func (o operator) order(verb string, nodes ...int) {
-	order := exec.CommandContext(o.t.Context(), devtest.Binary(o.t), "nodes", verb)
-	for _, i := range nodes {
-		order.Args = append(order.Args, o.node(i).Name)
-	}
-	order.Args = append(order.Args, "--addr", o.node(0).Addr)
-	if output, err := order.CombinedOutput(); err != nil {
-		o.t.Fatalf("nodes %s: %v\n%s", verb, err, output)
-	}
+func (o operator) order(verb string, nodes ...int) { o.orderAt(0, verb, nodes...) }
+
+// orderAt repeats an order that a node refuses for having stood still.
+func (o operator) orderAt(at int, verb string, nodes ...int) {
+	await(o.t, "an order to be taken", func() bool {
+		order := exec.CommandContext(o.t.Context(), devtest.Binary(o.t), "nodes", verb)
+		for _, i := range nodes {
+			order.Args = append(order.Args, o.node(i).Name)
+		}
+		order.Args = append(order.Args, "--addr", o.node(at).Addr)
+		output, err := order.CombinedOutput()
+		if err != nil && !bytes.Contains(output, []byte("TRYAGAIN: the node was paused")) {
+			o.t.Fatalf("nodes %s: %v\n%s", verb, err, output)
+		}
+		return err == nil
+	})
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"maps"
-	"os/exec"
 	"slices"
 	"strconv"
 	"strings"
@@ -146,12 +145,7 @@ func TestClientsOutliveAllTheirNodes(t *testing.T) {
 	must(t, cluster.Fault("spawn", region, region, region))
 	nodes := cluster.Manifest().NodesIn(region)
 	old, added := nodes[:3], nodes[3:]
-	reassign := func(verb string, nodes []dev.ManifestNode) {
-		output, err := exec.Command(devtest.Binary(t), "nodes", verb, nodes[0].Name, nodes[1].Name, nodes[2].Name, "--addr", old[0].Addr).CombinedOutput()
-		if err != nil {
-			t.Fatalf("nodes %s: %v\n%s", verb, err, output)
-		}
-	}
+	o := operator{t, cluster, region}
 
 	mixed, standalone, plain := map[string]sender{}, map[string]sender{}, map[string]sender{}
 	for name, connect := range senders(t) {
@@ -164,8 +158,8 @@ func TestClientsOutliveAllTheirNodes(t *testing.T) {
 	direct, stopDirect := startAppenders(t, region, standalone, inEveryShape)
 	simple, stopSimple := startAppenders(t, region, plain, asOneCommand)
 	all := slices.Concat(busy, direct, simple)
-	reassign("add", added)
-	reassign("drain", old)
+	o.order("add", 3, 4, 5)
+	o.order("drain", 0, 1, 2)
 	awaitRounds(t, "after the drain", time.Minute, all)
 	stopBusy()
 	stopDirect()
@@ -251,9 +245,17 @@ func TestClientsThatSendOnlyTransactionsOutliveANode(t *testing.T) {
 	for name, send := range idle {
 		for user := range 2 * usersPerRound {
 			key := fmt.Sprintf("guard:{%s/%d}:%s", region, user, name)
-			outcomes, err := send(t.Context(), batch{Watch: key, Spoil: true, Commands: [][]string{{"INCR", key}}})
-			if must(t, err); outcomes[0] != conflict {
-				t.Errorf("%s: a transaction whose watched key had changed gave %q", name, outcomes[0])
+			outcome, excused := "", false
+			await(t, name+" to get over a stall", func() bool {
+				stoodStill := watchForStalls()
+				outcomes, err := send(t.Context(), batch{Watch: key, Spoil: true, Commands: [][]string{{"INCR", key}}})
+				excused = stoodStill() || excused
+				must(t, err)
+				outcome = outcomes[0]
+				return !excused || outcome == conflict || outcome == succeeded
+			})
+			if outcome != conflict {
+				t.Errorf("%s: a transaction whose watched key had changed gave %q", name, outcome)
 			}
 		}
 	}

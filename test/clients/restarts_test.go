@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"net/http"
-	"os/exec"
 	"strings"
 	"sync"
 	"syscall"
@@ -53,10 +52,7 @@ func TestNothingRunsTwiceOrUnguardedThroughPlannedWork(t *testing.T) {
 		awaitReady(t, node)
 		awaitProgress(t, "after restarting "+node.Name, appenders)
 	}
-	order := exec.Command(devtest.Binary(t), "nodes", "replace", nodes[0].Name, nodes[3].Name, "--addr", nodes[1].Addr)
-	if output, err := order.CombinedOutput(); err != nil {
-		t.Fatalf("nodes replace: %v\n%s", err, output)
-	}
+	operator{t, cluster, region}.orderAt(1, "replace", 0, 3)
 	awaitRounds(t, "after the drain", time.Minute, appenders)
 	stop()
 	witness := connectGoRedis(t, nodes[1].Addr, false)
