@@ -21,6 +21,13 @@ import (
 // Memory is how long a redirect is remembered, if its client never sends it again.
 const Memory = 10 * time.Second
 
+// One that has been passed must be refused however long its client stands still. So it is remembered for
+// passedMemory, unless the ledger has more than fewEntries.
+const (
+	passedMemory = time.Hour
+	fewEntries   = 1024
+)
+
 // A Ledger has a node's redirects. Any goroutine may use it.
 type Ledger struct {
 	// Patience is how long a request keeps its place while others wait for it.
@@ -59,7 +66,14 @@ func (l *Ledger) Add(slot topology.Slot, words [][]byte, now time.Duration) uint
 }
 
 func (l *Ledger) expire(now time.Duration) {
-	maps.DeleteFunc(l.entries, func(_ uint64, e *entry) bool { return now-e.at >= Memory })
+	maps.DeleteFunc(l.entries, func(_ uint64, e *entry) bool { return l.expired(e, now) })
+}
+
+func (l *Ledger) expired(e *entry, now time.Duration) bool {
+	if e.State == topology.Passed && len(l.entries) <= fewEntries {
+		return now-e.at >= passedMemory
+	}
+	return now-e.at >= Memory
 }
 
 // Advance puts a redirect in a state, if it may take that, and returns it as it then is. Whoever waits for one asks for
@@ -68,7 +82,7 @@ func (l *Ledger) Advance(id uint64, to topology.RedirectState, now time.Duration
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	e := l.entries[id]
-	if e == nil || to == topology.Answered || now-e.at >= Memory {
+	if e == nil || to == topology.Answered || l.expired(e, now) {
 		delete(l.entries, id)
 		return topology.Redirect{ID: id, State: topology.Answered}
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/lab/knownbug"
 	"github.com/homestead-db/homestead/internal/redis/library"
 )
 
@@ -167,4 +168,20 @@ func TestAHoldCountsAgainstTheRequest(t *testing.T) {
 		t.Errorf("it has waited only %v", calls[0].Waited)
 	}
 	r.backend.answer(calls)
+}
+
+func TestAPassedRedirectIsRefusedAfterItsNodeHasStopped(t *testing.T) {
+	old, next := startPrimaries(t, 0)
+	old.dialNamed("node-redis").play("SET c first -> " + movedC + "\nSET c second -> OK")
+	for _, r := range old.Drain().Redirects { // which end with the process
+		old.Advance(topology.Redirect{ID: r.ID, State: topology.Answered})
+	}
+	p := next.dialNamed("node-redis")
+	p.send("SET c first")
+	reply := p.receive().String()
+	knownbug.Expect(t, "a-passed-redirect-was-forgotten", func(t testing.TB) {
+		if reply == "OK" {
+			t.Error("it ran behind the later write")
+		}
+	})
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/core/watches"
+	"github.com/homestead-db/homestead/internal/lab/knownbug"
 )
 
 // A watchRegion joins some rigs' ledgers. Its time stands still, and a message takes none.
@@ -145,4 +146,19 @@ func TestBeforeFormat7ATransactionIsNotPassedOnToAKeptSlot(t *testing.T) {
 	layout.Shards[0].Phase, layout.Shards[0].Kept = topology.Turning, map[topology.Slot]topology.Endpoint{slotB: portOf(1, 10)}
 	r.backend.layout.Store(&layout)
 	r.dialNamed("ioredis").play(setBParted)
+}
+
+// The node sees the same as if a second client had come, with a transaction that needs no WATCH.
+func TestATransactionIsRefusedIfOnlyItsClientKnowsOfABrokenConnection(t *testing.T) {
+	port := startWatchRegion(t)[0].anyKey
+	port.dialNamed("ioredis").play("WATCH b -> OK")
+	p := port.dialNamed("ioredis")
+	p.send("MULTI", "SET b 1", "EXEC")
+	p.expect("OK", "QUEUED")
+	reply := p.receive().String()
+	knownbug.Expect(t, "ioredis-runs-unguarded-at-a-stop", func(t testing.TB) {
+		if reply == "[OK]" {
+			t.Error("it ran")
+		}
+	})
 }
