@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -47,13 +48,15 @@ func TestRefusalsRepeatAndReorderNothing(t *testing.T) {
 	}
 	ctx, cancel := context.WithCancel(t.Context())
 	var flooding, running sync.WaitGroup
+	var untried atomic.Int32 // clients that still need the whole flood
+	untried.Store(int32(len(trials)))
 	for _, node := range manifest.NodesIn(region) { // each keeps its own excess at its sockets
 		flooder := connectGoRedis(t, node.Addr, false)
-		flooding.Go(func() { flood(ctx, flooder, busy+"feed") })
+		flooding.Go(func() { flood(ctx, flooder, busy+"feed", func() bool { return untried.Load() == 0 }) })
 	}
 	for _, trial := range trials {
 		running.Go(func() {
-			if err := trial.run(ctx); err != nil {
+			if err := trial.run(ctx, sync.OnceFunc(func() { untried.Add(-1) })); err != nil {
 				report(fmt.Errorf("%s: %w, having seen %v", trial.name, err, trial.seen))
 			}
 		})
@@ -93,11 +96,15 @@ func reportLast(t *testing.T) func(error) {
 
 // flood writes 2 MB a second, without waiting for replies. Its sizes vary, or the room
 // for writes would come at a beat, and a client could fall in step with that.
-func flood(ctx context.Context, client redis.UniversalClient, key string) {
+// Once it ebbs it writes a third of that, and three of it are still too much for the links.
+func flood(ctx context.Context, client redis.UniversalClient, key string, ebbs func() bool) {
 	var writes sync.WaitGroup
 	defer writes.Wait()
 	random := rand.New(rand.NewPCG(1, 1))
 	for tick := time.Tick(40 * time.Millisecond); ctx.Err() == nil; <-tick {
+		if ebbs() && random.IntN(3) > 0 {
+			continue
+		}
 		value := strings.Repeat("x", 10_000+random.IntN(140_000))
 		writes.Go(func() { client.Set(ctx, key, value, 0) })
 	}
@@ -133,8 +140,10 @@ const (
 
 // run sends batches until each kind of event has happened often enough to mean something. They come
 // by chance, some only once in ten batches, so it goes on for as long as one that it lacks keeps coming.
-func (tr *trial) run(ctx context.Context) error {
-	const enough, patience, mostRounds = 5, 5 * time.Minute, 250 // clients need up to about 65, of 3.5 s each
+// It lets the flood ebb after some rounds, if a transaction has passed it, lest the last few be a matter of luck.
+func (tr *trial) run(ctx context.Context, letEbb func()) error {
+	const enough, patience, floodedRounds, mostRounds = 5, 5 * time.Minute, 50, 250 // of about 4 s each
+	defer letEbb()
 	lacking := func() (n int) {
 		for _, event := range []string{"mixed pipeline", "sound ok", "spoiled conflict", "spoiled TRYAGAIN"} {
 			n += max(0, enough-tr.seen[event])
@@ -148,6 +157,8 @@ func (tr *trial) run(ctx context.Context) error {
 	for before := lacking(); before > 0; before = lacking() {
 		if tr.seen["round"]++; tr.seen["round"] > mostRounds {
 			return fmt.Errorf("%d rounds were not enough", mostRounds)
+		} else if tr.seen["round"] > floodedRounds && tr.seen["sound ok"]+tr.seen["spoiled conflict"] > 0 {
+			letEbb()
 		}
 		for _, step := range []func(context.Context) error{tr.pipeline, tr.transactions} {
 			if err := step(ctx); err != nil {
