@@ -10,6 +10,8 @@ import (
 	"github.com/homestead-db/homestead/internal/base/partition"
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/call"
+	"github.com/homestead-db/homestead/internal/core/cell"
+	"github.com/homestead-db/homestead/internal/core/lane"
 	"github.com/homestead-db/homestead/internal/lab/market"
 	events "github.com/homestead-db/homestead/internal/redis/event"
 )
@@ -21,6 +23,24 @@ func (w *world) nameIn(shard topology.Shard, suffix string) string {
 			return name
 		}
 	}
+}
+
+// awaitFeedProgress waits until no replica needs its log so far for the feeds.
+func (w *world) awaitFeedProgress() {
+	applied := map[*cell.Cell]lane.Vector{}
+	for _, p := range w.nodes() {
+		for _, c := range p.cells() {
+			applied[c] = c.Lanes().Applied()
+		}
+	}
+	w.await(recoveryTime, func() string {
+		for c, positions := range applied {
+			if start := c.Relay().Start(); !start.Covers(positions) {
+				return "a shard has yet to store its feeds' progress"
+			}
+		}
+		return ""
+	})
 }
 
 // Two feeds have one key's changes, and the shard that stores one of them is down in every region.
@@ -59,6 +79,7 @@ func TestADeadStreamHoldsUpNoOther(t *testing.T) {
 					return fmt.Sprintf("%s has got to %v of %d", c.Key, c.Copy[key], written)
 				})
 			}
+			w.awaitFeedProgress() // or the dead shards' restart could overrun their own logs, which is a gap in every stream
 			write(5)
 			restart := w.kill(slices.DeleteFunc(slices.Clone(w.nodes()), func(p *process) bool { return p.cells()[0].Shard() == 0 })...)
 			write(300)
