@@ -6,7 +6,7 @@
 
 **The cause.** The fence was only in the partition's header, which neither reads.
 
-**The fix.** Each slot also lists its fenced partitions. A step of `SCAN` that would pass over one is refused. A shard's courier reads the lists with its first scan and then hears of changes, so status names the user, and after five seconds exits with 1.
+**The fix.** Each slot also lists its fenced partitions. A step of `SCAN` that would pass over one is refused. A shard's courier reads the lists with its first scan and then hears of changes, so status names the user, and after five seconds exits with 1. Its advice at first left out `--match`, and so took the user's other keys back too (`status_advises_too_wide_a_restore.py`).
 
 `DBSIZE` still counts what is stored, as refusing it would let one user stop every client's count. A feed shows each step, since each is a write, and ends with the right values.
 

@@ -84,4 +84,5 @@ func TestAWholeRestoreKeepsClientsAway(t *testing.T) {
 
 	w.surely(usWest, "HS.LOAD", key, 1, 0, "fence", "*")
 	w.awaitVerdict(false, `the clients of partition "a"`)
+	w.awaitVerdict(false, "the same --match") // or else its other keys would go back too
 }

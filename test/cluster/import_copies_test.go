@@ -114,6 +114,15 @@ func TestAnImportKnowsItsSource(t *testing.T) {
 		m.follow().cutOver().expect(true, equals)
 	})
 
+	w.runMove("a field that has expired just before the cut-over", func(m *move) {
+		m.there("HSET", "fleeting", "stays", 1, "goes", 1)
+		run := m.follow()
+		m.there("HPEXPIRE", "fleeting", 300, "FIELDS", 1, "goes")
+		m.awaitText("1", m.source, "HLEN", "fleeting")
+		run.cutOver().expect(true, "has every change", equals)
+		m.expectHere("[stays]", "HKEYS", "fleeting")
+	})
+
 	w.runMove("a primary that has yet to hear of its successor", func(m *move) {
 		host, port, _ := net.SplitHostPort(m.source.Addr)
 		replica := valkeytest.Start(m, "--replicaof", host, port)

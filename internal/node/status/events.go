@@ -46,7 +46,7 @@ func (a *adviser) heedEvents() {
 	if a.Events.Fenced {
 		a.add(safe, "If `homestead restore` has stopped, run it again")
 	} else if a.Restoring() {
-		a.add(safe, "If `homestead restore` has stopped, restore that --partition with --replace")
+		a.add(safe, "If `homestead restore` has stopped, run it again for that --partition alone, with --replace and the same --match")
 	}
 	if strings.Contains(a.Events.SendTrouble, ": WRONGTYPE ") {
 		a.add(safe, "Delete the key that the sends wait for, as its name belongs to the stream of failed sends")

@@ -2,7 +2,6 @@ package store
 
 import (
 	"testing"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -17,12 +16,10 @@ func TestAPurgeIsDueWhileTheFilesOfACopyAreLeft(t *testing.T) {
 	check(x.Apply(appendPut(nil, testSlots.First, Members, []byte(TombstonePrefix), nil)))
 	check(x.Freeze(nil).Write())
 	check(x.store.Reclaim(t.Context(), func() int64 { return 1 << 30 }))
+	x.replaced.set(nil) // which Pebble deletes in the background
 	before := x.store.PurgesDue()
-	check(x.Inbox().Clear())
-	for began := time.Now(); x.store.PurgesDue() != before-1; time.Sleep(time.Millisecond) { // as Pebble deletes in the background
-		if time.Since(began) > time.Minute {
-			t.Fatalf("%d purges are due with those files, and %d without", before, x.store.PurgesDue())
-		}
+	if check(x.Inbox().Clear()); x.store.PurgesDue() != before-1 {
+		t.Errorf("%d purges are due with those files, and %d without", before, x.store.PurgesDue())
 	}
 }
 
