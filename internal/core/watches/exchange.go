@@ -12,12 +12,15 @@ import (
 type Entry struct {
 	ID  uint64
 	Key Key
+	// First is as in a Watch. It is zero for a transaction that has none.
+	First uint64
 }
 
 // Code implements wire.Value.
 func (e *Entry) Code(c *wire.Codec) {
 	wire.Int(c, &e.ID)
 	wire.Fixed(c, &e.Key)
+	wire.Fixed(c, &e.First)
 }
 
 // A List has every WATCH that would be lost with a process. It replaces those with a lower Serial.
@@ -64,12 +67,14 @@ func (m *Answer) Code(c *wire.Codec) {
 	wire.Ints(c, &m.Met, MaxOpen)
 }
 
-// A Request is for the other nodes to be told of each WATCH that is open here. It may also ask about a transaction that has none.
+// A Request is for the other nodes to be told of each WATCH that is open here. It may also ask about a transaction.
 type Request struct {
 	// Survey asks which keys are worth a claim.
 	Survey bool
 	// Claim, unless zero, is the key of a transaction that will be refused if the claim is met.
 	Claim Key
+	// First is that of the transaction's own WATCH, if it has one.
+	First uint64
 	// Last says that all of this node's connections have ended for good, so that nobody need wait for it again.
 	Last bool
 }
@@ -216,7 +221,7 @@ func (e *Exchange) begin() {
 	r := &round{question: &Question{List: e.Ledger.list(e.Env.Now()), Last: e.left}, waiters: e.waiting[:n:n], awaited: e.Peers()}
 	for _, w := range r.waiters {
 		if r.question.Survey = r.question.Survey || w.Survey; w.Claim != 0 {
-			r.question.Claims = append(r.question.Claims, Entry{ID: w.id, Key: w.Claim})
+			r.question.Claims = append(r.question.Claims, Entry{ID: w.id, Key: w.Claim, First: w.First})
 		}
 	}
 	e.round, e.waiting = r, slices.Clone(e.waiting[n:])

@@ -41,6 +41,9 @@ func (k Key) Bucket() Bucket { return Bucket(k % buckets) }
 // A Watch is one that this node has taken.
 type Watch struct {
 	Key Key
+	// First is a digest of the first key that it watches. A transaction that starts with the same has been begun again.
+	// One that starts with another may be going on without it.
+	First uint64
 	// Roams says that its client may send the transaction to another node, although the connection is sound.
 	Roams bool
 	// Abandoned reports whether its client has closed the connection, which the server may have yet to notice.
@@ -128,7 +131,7 @@ func (l *Ledger) Lose(id uint64) {
 func (l *Ledger) loseOwn(id uint64) {
 	if w := l.open[id]; w != nil {
 		delete(l.open, id)
-		l.lose(l.run, Entry{ID: id, Key: w.Key})
+		l.lose(l.run, Entry{ID: id, Key: w.Key, First: w.First})
 	}
 }
 
@@ -175,7 +178,7 @@ func (l *Ledger) list(now time.Duration) List {
 	l.told, l.changed = l.told+1, false
 	list := List{Run: l.run, Serial: l.told}
 	for id, w := range l.open {
-		list.Entries = append(list.Entries, Entry{ID: id, Key: w.Key})
+		list.Entries = append(list.Entries, Entry{ID: id, Key: w.Key, First: w.First})
 	}
 	for _, s := range l.lost[l.run] {
 		if s.begin(now); now-s.since < RefusalTime && len(list.Entries) < MaxOpen {
@@ -249,13 +252,13 @@ func (l *Ledger) meets(claim Entry, fromAfar bool, now time.Duration) bool {
 		case w.Key != claim.Key:
 		case w.Abandoned():
 			l.loseOwn(id)
-		case w.Roams && fromAfar:
+		case w.Roams && fromAfar && claim.First == 0: // as a further WATCH is redirected here
 			all = append(all, &w.suspicion)
 		}
 	}
 	for _, losses := range l.lost {
 		for _, s := range losses {
-			if s.Key == claim.Key {
+			if s.Key == claim.Key && (claim.First == 0 || claim.First != s.First) {
 				all = append(all, &s.suspicion)
 			}
 		}

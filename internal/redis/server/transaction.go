@@ -190,7 +190,7 @@ func (c *conn) watch(keys [][]byte) error {
 	}
 	if err == nil {
 		keys = cloneWords(keys)
-		err = c.announceWatch()
+		err = c.announceWatch(keys)
 	}
 	if err != nil {
 		tx.obstacle = err
@@ -275,6 +275,7 @@ func (c *conn) exec() error {
 			return appendResult(out, result)
 		}
 	}
+	c.keepWatchFor(&s)
 	c.dispatch(s)
 	return nil
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/homestead-db/homestead/internal/base/partition"
+	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/core/watches"
 	"github.com/homestead-db/homestead/internal/redis/command"
 	"github.com/homestead-db/homestead/internal/redis/library"
@@ -17,6 +18,7 @@ import (
 
 const (
 	errParted      refusal = tryAgain + "this transaction came without a WATCH, and its client may have left that on another connection"
+	errHalfParted  refusal = tryAgain + "this transaction may have had an earlier WATCH, on a connection that has ended"
 	errUnconfirmed refusal = tryAgain + "another node has not answered in time, and a WATCH could be lost without it"
 	errLeftOver    refusal = tryAgain + "this connection was watching a key in another slot: a WATCH needs its transaction's hash tag"
 	errManyWatches refusal = tryAgain + "too many of this node's connections are watching keys"
@@ -56,23 +58,50 @@ func (c *conn) watchKey(name []byte) watches.Key {
 }
 
 // announceWatch precedes the reply to a WATCH.
-func (c *conn) announceWatch() error {
+func (c *conn) announceWatch(keys [][]byte) error {
 	w := &c.watching
 	if c.endWatch(); !c.mayPart() || w.id != 0 {
 		return nil
 	}
+	key, first := c.watchKey(c.tx.partition), xxhash.Sum64(keys[0])|1
 	w.id, w.tx = c.server.watches.Open(watches.Watch{
-		Key: c.watchKey(c.tx.partition), Roams: c.routing != nil && c.has(library.ForgetsWatches),
+		Key: key, First: first, Roams: c.routing != nil && c.has(library.ForgetsWatches),
 		Abandoned: func() bool { return c.socket.HungUp() || c.departed() },
 	}), c.tx
-	w.takeDisplaced(c.watchKey(c.tx.partition))
+	w.takeDisplaced(key)
 	if c.tx.astray = false; w.id == 0 {
 		return errManyWatches
 	}
-	if c.askOfWatches(watches.Request{}) == nil {
+	var request watches.Request
+	if c.routing != nil || !w.transacted {
+		request = watches.Request{Claim: key, First: first}
+	}
+	switch report := c.askOfWatches(request); {
+	case report == nil:
 		return errUnconfirmed
+	case report.Met:
+		c.tx.obstacle = errHalfParted
 	}
 	return nil
+}
+
+// keepWatchFor leaves a WATCH in the ledger until its EXEC has a reply. A client that gets none sends it again, by itself.
+func (c *conn) keepWatchFor(s *shape) {
+	id, render := c.watching.id, s.render
+	if id == 0 {
+		return
+	}
+	if c.watching.id, c.watching.tx = 0, nil; render == nil {
+		render = appendResult
+	}
+	s.render = func(out []byte, result *call.Result) []byte {
+		if c.socket.HungUp() || c.socket.Failed() || c.output.aborted.Load() {
+			c.server.watches.Lose(id)
+		} else {
+			c.server.watches.End(id)
+		}
+		return render(out, result)
+	}
 }
 
 // endWatch takes a WATCH from the ledger, if its transaction is over.

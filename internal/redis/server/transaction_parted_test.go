@@ -162,3 +162,24 @@ func TestATransactionIsRefusedIfOnlyItsClientKnowsOfABrokenConnection(t *testing
 		}
 	})
 }
+
+func TestAWatchIsLostWithTheReplyToItsExec(t *testing.T) {
+	nodes := startWatchRegion(t)
+	p := nodes[0].dialNamed("redis-py")
+	p.play("WATCH b -> OK\nMULTI -> OK\nSET b 1 -> QUEUED")
+	nodes[0].backend.hold()
+	p.send("EXEC")
+	defer nodes[0].backend.answer(nodes[0].backend.take(t, 1))
+	must(t, p.Close())
+	nodes[0].awaitConn("its client has gone", (*conn).departed)
+	nodes[1].dialNamed("redis-py").play(setBParted)
+}
+
+func TestASecondWatchHidesNoLostOne(t *testing.T) {
+	nodes := startWatchRegion(t)
+	p := nodes[0].dialNamed("ioredis")
+	p.play("WATCH b -> OK")
+	must(t, p.Close())
+	eventually(t, "it has ended", func() bool { return len(nodes[0].connections()) == 0 })
+	nodes[1].dialNamed("ioredis").play("WATCH {b}2 -> OK\n" + setB + " -> -TRYAGAIN: …earlier WATCH…\nWATCH b -> OK\nWATCH {b}2 -> OK\n" + setBRuns)
+}
