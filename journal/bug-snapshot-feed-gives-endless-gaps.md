@@ -4,7 +4,7 @@ A model found it, testing the fix for [a restarted consumer](bug-restarted-consu
 
 **Cause.** A group that was lost with an earlier feed got a gap, whatever the new feed had.
 
-**Fix.** A stream notes whether its feed has a snapshot. If so, such a group begins with that, as in v0.7.0. The list of lost groups stays, in case a feed without a snapshot follows.
+**Fix.** A stream notes where its feed began, if that has a snapshot. Such a group begins there, as in v0.7.0. The list of lost groups stays, in case a feed without a snapshot follows.
 
 To give the gap just once would not do. A consumer stops at its first stream's gap, so the other streams would each give theirs after the rebuilding.
 

@@ -41,15 +41,15 @@ func (r *Runner) noteDropped(note *event.Dropped, lostGroups []uint64) {
 }
 
 // succeeds reports whether a new group is the first to take the name of one that was lost with an earlier feed,
-// and has no snapshot to begin again from.
-func (s *stream) succeeds(g *group) bool {
+// and after which ID it resumes. It gets a gap unless the stream has all since then.
+func (s *stream) succeeds(g *group) (after streamID, _ bool) {
 	note, own := s.r.dropped(), KeyHash(groupRows.named(g.name))
 	if !slices.Contains(note.Groups, own) {
-		return false
+		return after, false
 	}
 	note.Groups = slices.DeleteFunc(note.Groups, func(lost uint64) bool { return lost == own })
 	s.r.noteDropped(note, nil)
-	return !note.Rebuilt
+	return streamID{note.Millis, note.Sequence}, true
 }
 
 // noteOfFeed returns the note for a stream that a restore leaves out, given its record and all members by their ids.

@@ -647,4 +647,19 @@ func TestAGroupThatWasLostBeginsAgainFromASnapshot(t *testing.T) {
 	renew(true)
 	renew(false)
 	resume("-GAP …")
+	expire := func() {
+		s.env.NowMillis += 20_000
+		h.onStream(event.Tend, nil)
+	}
+	for _, lose := range []func(){expire, func() { h.onStream(event.Interrupt, event.Encode(new(event.Batch))) }} {
+		renew(true)
+		s.env.NowMillis += 3590_000
+		lose()
+		resume("-GAP …")
+		renew(true)
+		s.env.NowMillis += 3590_000
+		s.check("xgroup create feed:{f:0} g 0 resume", "+OK")
+		lose()
+		s.check("xreadgroup group g c streams feed:{f:0} >", "-GAP …")
+	}
 }

@@ -180,7 +180,9 @@ func (s *stream) openFor(f *event.Feed) error {
 	}
 	s.fed, s.deadline, s.feedSummary = true, 0, feedSummary{feed: f.ID, founding: s.r.env.Founding, lost: s.takeID()}
 	if note := s.r.dropped(); len(note.Groups) > 0 {
-		note.Rebuilt = f.Snapshot
+		if note.Millis, note.Sequence = 0, 0; f.Snapshot {
+			note.Millis, note.Sequence = s.lost.millis, s.lost.sequence
+		}
 		s.r.noteDropped(note, nil)
 	}
 	for _, g := range s.groups() {

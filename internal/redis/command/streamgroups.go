@@ -148,8 +148,10 @@ func (s *stream) placeGroup(g *group, args [][]byte, create bool, options groupO
 			s.dropLostDeliveries(g)
 		}
 	}
-	if create && s.fed && s.succeeds(g) && options.resume {
-		g.lastDelivered, g.spared, g.placedAt = streamID{}, streamID{}, 0
+	if create && s.fed {
+		if after, lost := s.succeeds(g); lost && options.resume {
+			g.lastDelivered, g.spared, g.placedAt = after, streamID{}, 0
+		}
 	}
 	s.store(g.row())
 	return s.r.ok()

@@ -299,8 +299,8 @@ type Dropped struct {
 	Catalog
 	// Groups are hashes of the names of those that were lost, until they are created again.
 	Groups []uint64
-	// Rebuilt says that the stream's present feed has a snapshot, which makes up for what they have missed.
-	Rebuilt bool
+	// They resume after this ID. It is the one that the stream's present feed began with if that has a snapshot, and otherwise zero.
+	Millis, Sequence uint64
 }
 
 // GroupsSince is the format that brought those.
@@ -310,7 +310,8 @@ const GroupsSince wire.Version = 7
 func (d *Dropped) Code(c *wire.Codec) {
 	if d.Catalog.Code(c); c.Since(GroupsSince) {
 		wire.Ints(c, &d.Groups, math.MaxInt)
-		c.Bool(&d.Rebuilt)
+		wire.Int(c, &d.Millis)
+		wire.Int(c, &d.Sequence)
 	}
 }
 
