@@ -7,6 +7,8 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"regexp"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -74,15 +76,21 @@ func (c *Cluster) awaitsFolders(ctx context.Context, why error) bool {
 // also end by itself, as a recovery hears from the last region or finishes a copy.
 const movedAfter = 10 * time.Second
 
-// confirmMove gives the order to one region, or else to all.
-func (c *Cluster) confirmMove(ctx context.Context, region string) {
-	told := map[string]bool{}
-	for _, n := range c.Manifest().Nodes {
-		if !told[n.Region] && (region == "" || n.Region == region) {
-			told[n.Region] = true
-			_ = n.order(ctx, "LOST", "region:"+n.Region) // which fails where no shard is waiting
+// confirmMove gives the order to one region, or else to all, if they ask for it.
+func (c *Cluster) confirmMove(ctx context.Context, only string) {
+	manifest := c.Manifest()
+	for _, region := range manifest.Regions {
+		nodes := slices.DeleteFunc(slices.Clone(manifest.Nodes), func(n ManifestNode) bool { return n.Region != region })
+		if len(nodes) > 0 && (only == "" || region == only) && asksOnlyForFolders(region, CheckReady(ctx, nodes...)) {
+			_ = nodes[0].order(ctx, "LOST", "region:"+region) // which fails if the wait has just ended
 		}
 	}
+}
+
+// asksOnlyForFolders takes the reasons of a region's nodes. The order would also give up any member of theirs that is still awaited.
+func asksOnlyForFolders(region string, why error) bool {
+	own := regexp.MustCompile("`homestead declare-lost [^`]+` in "+regexp.QuoteMeta(region)+"( gives up|[,)])").FindAllStringSubmatch(fmt.Sprint(why), -1)
+	return len(own) > 0 && !slices.ContainsFunc(own, func(match []string) bool { return match[1] == " gives up" })
 }
 
 // order gives one, which the node goes on with if it takes longer than an answer may.
