@@ -88,7 +88,7 @@ type state struct {
 
 // New returns a clock that has yet to hear from any other.
 func New(region topology.Region, env Env, logger *slog.Logger) *Clock {
-	c := &Clock{env: env, logger: logger, jury: jury{home: region, vaguest: maxVagueness}}
+	c := &Clock{env: env, logger: logger, jury: jury{home: region}}
 	c.beginEra()
 	return c
 }

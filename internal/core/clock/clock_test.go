@@ -2,7 +2,6 @@ package clock
 
 import (
 	"log/slog"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -40,14 +39,15 @@ func (m *machine) pass(d time.Duration) {
 	m.date, m.Wall, m.Boot, m.Monotonic = m.date+d, m.Wall+d, m.Boot+d, m.Monotonic+d
 }
 
-// consult is ask for a neighbour, beside a jury that is too vague to overrule anything.
+// consult is ask for a neighbour, beside a jury abroad that bears out whatever the neighbours agree on.
 func (m *machine) consult(node topology.NodeID, skew, out, back time.Duration) {
-	const ages = 1e6 * time.Hour
-	m.jury.vaguest = math.MaxInt64
-	for far := range topology.NodeID(2) {
-		m.jury.hear(juror{witness{100 + far, estimate{m.date - ages, m.date + ages, m.Now()}}, 1})
-	}
 	m.ask(node, 0, skew, out, back)
+	agreed := *m.agree(nil)
+	m.jury.jurors, agreed.most = nil, min(agreed.most, agreed.least+maxSpread)
+	for far := range topology.NodeID(2 * jurorsPerRegion) {
+		m.jury.hear(juror{witness{100 + far, agreed}, 1 + topology.Region(far%2)})
+	}
+	m.Tick()
 }
 
 // ask asks a node whose clock is off by skew, over a path with two delays.

@@ -21,9 +21,8 @@ const (
 // A jury checks the date of the nearest clocks, which may well be wrong together, as they
 // share a time service. It is a coarse check, as most of its clocks are far away.
 type jury struct {
-	home    topology.Region
-	vaguest time.Duration // see maxVagueness
-	jurors  []juror       // the narrowest first
+	home   topology.Region
+	jurors []juror // the narrowest first
 }
 
 type juror struct {
@@ -52,7 +51,7 @@ func (e estimate) near(other estimate) bool {
 
 // firstAbroad returns the index of the narrowest juror of another region, or -1 if none can bear anything out by now.
 func (j *jury) firstAbroad(now time.Duration) int {
-	return slices.IndexFunc(j.jurors, func(o juror) bool { return o.region != j.home && o.asOf(now).spread() <= j.vaguest })
+	return slices.IndexFunc(j.jurors, func(o juror) bool { return o.region != j.home && o.asOf(now).spread() <= maxVagueness })
 }
 
 // support counts the clocks that bear an estimate out, if they make a quorum.
@@ -66,7 +65,7 @@ func (j *jury) support(e, own estimate) (clocks int) {
 		clocks, regions = 1, regions.With(j.home)
 	}
 	// A clock that has long been silent would bear anything out.
-	vaguest := min(j.vaguest, j.jurors[abroad].asOf(own.at).spread()+maxSpread)
+	vaguest := min(maxVagueness, j.jurors[abroad].asOf(own.at).spread()+maxSpread)
 	for _, o := range j.jurors {
 		if said := o.asOf(own.at); said.spread() <= vaguest && said.near(e) {
 			clocks, regions = clocks+1, regions.With(o.region)

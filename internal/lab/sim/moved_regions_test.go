@@ -259,7 +259,7 @@ func TestFoldersThatWereGivenUpServeNothingOldBesideAnEmptiedRegion(t *testing.T
 	l.regions = 3
 	for _, marked := range []int{0, 3, 6} {
 		playUnwatched(t, l, func(w *world) {
-			w.returnBesideAnEmptiedRegion(marked, func() {})
+			w.returnBesideAnEmptiedRegion(marked, nil, func() {})
 		})
 	}
 }
@@ -275,7 +275,7 @@ func TestFoldersFromBeforeAnUpgradeServeNothingOldBesideAnEmptiedRegion(t *testi
 		if err := w.attempt(func() {
 			w.await(recoveryTime, w.unsettled)
 			w.run(2 * second)
-			w.returnBesideAnEmptiedRegion(marked, func() {
+			w.returnBesideAnEmptiedRegion(marked, others(w.processes, w.nodes()...), func() { // as gateways would tell them
 				w.finishUpgrade()
 				w.run(10 * second)
 				w.expectSeen("the format has risen")
@@ -287,7 +287,7 @@ func TestFoldersFromBeforeAnUpgradeServeNothingOldBesideAnEmptiedRegion(t *testi
 }
 
 // returnBesideAnEmptiedRegion moves two regions of three on an order. Some of their first machines keep their marks.
-func (w *world) returnBesideAnEmptiedRegion(marked int, meanwhile func()) {
+func (w *world) returnBesideAnEmptiedRegion(marked int, restarted []*process, meanwhile func()) {
 	m, partition := w.unattendedMounts(), w.homed(usWest, "user")
 	moved, last, first := slices.Concat(w.nodesIn(usWest), w.nodesIn(usEast)), w.nodesIn(euWest), map[*process]*marks.Table{}
 	for _, p := range moved[:marked] {
@@ -304,7 +304,7 @@ func (w *world) returnBesideAnEmptiedRegion(marked int, meanwhile func()) {
 	meanwhile()
 	m.settle()
 
-	restart := all(w.kill(others(w.processes, w.nodes()...)...), m.swap(w.nodes()...))
+	restart := all(w.kill(restarted...), m.swap(w.nodes()...))
 	for _, p := range moved {
 		p.marks = first[p]
 	}

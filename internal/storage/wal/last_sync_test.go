@@ -3,6 +3,7 @@ package wal
 import (
 	"bytes"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -60,6 +61,19 @@ func TestATornWriteIsNoDamage(t *testing.T) {
 					t.Errorf("sector %d, after a record of %d bytes, passes for damage", sector, length)
 				}
 			}
+		}
+	}
+}
+
+// The log then ends before what its machine has noted, which the simulation's test of such a sector takes from there.
+// A later record that outlived the hole would hide that.
+func TestALogEndsAtASectorThatItsLastSyncHasLost(t *testing.T) {
+	const records = 4
+	first := bytes.Repeat([]byte{1}, sectorBytes-batchHeaderBytes-frameHeaderBytes)
+	others := slices.Repeat([][]byte{bytes.Repeat([]byte{2}, sectorBytes-frameHeaderBytes)}, records-1) // so each has a sector
+	for lost := range records {
+		if kept, _ := spoilLastSync(append([][]byte{first}, others...), func(b []byte) { clear(b[lost*sectorBytes:][:sectorBytes]) }); kept != lost {
+			t.Errorf("without sector %d, %d records are kept", lost, kept)
 		}
 	}
 }
