@@ -23,7 +23,7 @@ func (c *Clock) Status() Status {
 	_, own := c.measure()
 	date, known := c.Date(own.at)
 	// A region that hears no other has worse to report, and serves nothing that needs the date.
-	cutOff := c.jury.firstAbroad(own.at) < 0 && len(c.witnesses) > 0
+	cutOff := c.jury.firstAbroad(own.at) < 0 && len(c.witnesses) > 0 && c.witnesses[0].asOf(own.at).spread() <= maxSpread
 	s := Status{Unknown: !known && !cutOff, Leaps: c.leaps}
 	if known {
 		ahead, behind := own.at+own.least-date.Latest, date.Earliest-own.at-own.most
