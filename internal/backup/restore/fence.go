@@ -64,7 +64,11 @@ func (j *job) setFence(ctx context.Context, state event.Fence, wanted func(fence
 
 // raiseFence is readNoteOrRefuse once no client can write. It leaves the fence alone if all of some shards are done.
 func (j *job) raiseFence(ctx context.Context, all []topology.Shard) (map[string]string, error) {
+	again := j.raised
 	err := j.setFence(ctx, event.Raised, func(f fence) (bool, error) {
+		if again && !f.is(event.Raised) {
+			return false, errRevoked
+		}
 		note, err := j.readNoteOrRefuse(ctx)
 		if err != nil || len(undone(all, note)) == 0 {
 			return false, err

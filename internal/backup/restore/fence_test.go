@@ -1,0 +1,28 @@
+package restore
+
+import (
+	"bufio"
+	"errors"
+	"io"
+	"net"
+	"strings"
+	"testing"
+
+	"github.com/homestead-db/homestead/internal/base/topology"
+)
+
+func TestARunRaisesNoFenceAgainThatWasLifted(t *testing.T) {
+	replies := map[string]string{"HELLO": "-ERR unknown command", "INFO": "+", "HS.DO": "*2\r\n+token\r\n*1\r\n*0", "HS.FENCE": "*2\r\n+off\r\n:2"}
+	j := &job{fences: true, near: dialMock(t, func(conn net.Conn) {
+		for lines := bufio.NewScanner(conn); lines.Scan(); {
+			if reply, found := replies[strings.ToUpper(lines.Text())]; found {
+				_, _ = io.WriteString(conn, reply+"\r\n")
+			}
+		}
+	})}
+	for _, want := range []error{nil, errRevoked} {
+		if _, err := j.raiseFence(t.Context(), []topology.Shard{0}); !errors.Is(err, want) {
+			t.Errorf("it gives %v, want %v", err, want)
+		}
+	}
+}
