@@ -92,6 +92,13 @@ func TestARegionWhoseRemovalWasForgottenIsNotAskedBack(t *testing.T) {
 	}
 }
 
+func TestAWaitForFoldersNamesANoteThatCannotBeWritten(t *testing.T) {
+	const wait = "the folders that west-0 last served from (restart each node on that folder; or, if the folders are gone for good, go on with `homestead declare-lost west-0` in west)"
+	if text := adviceOf(Answer{Status: Node{Unnoted: true, Waiting: []Wait{{For: wait}}}}); !strings.Contains(text, "$XDG_CACHE_HOME") || !strings.Contains(text, "declare-lost west") {
+		t.Error(text)
+	}
+}
+
 func TestOtherTroublesNeverHideTheWayThatLosesNothing(t *testing.T) {
 	for wait, harmless := range map[string]string{
 		Unfounded: "start them on their own folders",

@@ -62,6 +62,8 @@ func (c Cluster) overloads() (lines []string) {
 }
 
 func (a *adviser) heedWarnings() {
+	a.about(a.namesOf(func(n NodeHealth) bool { return n.Unnoted }), // which may be an outage's cause
+		"Let %s write to the cache in $XDG_CACHE_HOME, which is full or read-only. A folder that starts without that after a reboot counts as missing, even if it is the latest")
 	if slices.ContainsFunc(a.steps, func(s *step) bool { return s.risk > safe }) {
 		return // an outage needs the whole screen
 	}
@@ -90,7 +92,5 @@ func (a *adviser) heedWarnings() {
 		`Delete what %s set aside, or first read it as "Data that was given up" in docs/failures.md says`)
 	having("", func(n NodeHealth) string { return n.SparedList },
 		"Keep the objects listed by %s while any cluster that this one was copied from or to may run, or any old folder may return. Delete them after that")
-	a.about(a.namesOf(func(n NodeHealth) bool { return n.Unnoted }),
-		"Let %s write to the cache in $XDG_CACHE_HOME, which is full or read-only. Until then, their folders count as missing after a reboot")
 	having(starved, func(n NodeHealth) string { return n.Slow }, "Give %s more CPU time: raise their quota, or move other work away")
 }
