@@ -42,9 +42,9 @@ type channel struct {
 
 	window     inflight.Window[*Request]
 	congestion congestion
-	// deferrables are in the window, and vacated is the event that the last of them has left.
-	deferrables int
-	vacated     wait.Event[*Request]
+	// deferrableBytes are in the window, and vacated is the event that some have left.
+	deferrableBytes int
+	vacated         wait.Event[*Request]
 
 	expireAt    time.Duration // no deadline is earlier
 	resendAt    time.Duration

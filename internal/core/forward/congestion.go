@@ -13,7 +13,9 @@ import (
 // never repeats them, and they back off.
 
 const (
-	minPause, maxPause = 500 * time.Millisecond, 8 * time.Second
+	minPause, maxPause = 250 * time.Millisecond, 8 * time.Second
+	// calmTime after a pause, without another slow request, ends a congestion.
+	calmTime = 3 * call.Timeout
 	// deferrableWait is how long a deferrable request waits for room. It needs the rest of its time to cross the link.
 	deferrableWait = call.Timeout / 4
 	// slowTime, beyond a round trip, shows that a link has little room left.
@@ -34,8 +36,9 @@ func (f *Forwarder) placeholderFor(r *Request, floor uint64) *call.ForwardReques
 	return m
 }
 
-// A congestion begins when a deferrable request is slow. While it lasts, those go one at a time, and each that is slow
-// is followed by a pause. That is short unless it has failed too. Then it doubles with each, and halves with each success.
+// A congestion begins when a deferrable request is slow. While it lasts, no more of those are in flight than
+// make up its size, and each that is slow is followed by a pause. That is short unless it has failed too.
+// Then it doubles with each, and halves with each success.
 //
 // Both are in proportion to a request's size, so one that is too much for its link does little to smaller ones.
 type congestion struct {
@@ -49,9 +52,17 @@ func (c *congestion) scaled(d time.Duration, r *Request) time.Duration {
 	return d * time.Duration(min(r.bytes, c.bytes)) / time.Duration(max(c.bytes, 1))
 }
 
+func (c *congestion) resumeAt(r *Request) time.Duration { return c.endedAt + c.scaled(c.wait, r) }
+
 func (ch *channel) defers(r *Request, now time.Duration) bool {
 	c := &ch.congestion
-	return c.pause > 0 && r.deferrable() && (ch.deferrables > 0 || now < c.endedAt+c.scaled(c.wait, r))
+	if c.pause == 0 || !r.deferrable() {
+		return false
+	} else if now > c.endedAt+c.wait+calmTime {
+		c.pause = 0
+		return false
+	}
+	return now < c.resumeAt(r) || ch.deferrableBytes > 0 && ch.deferrableBytes+r.bytes > c.bytes
 }
 
 // note takes the end of a deferrable request.

@@ -63,3 +63,24 @@ func TestParcelsBackOffWhileTheyTimeOut(t *testing.T) {
 		t.Error("they still go one at a time, though all are confirmed")
 	}
 }
+
+func TestOneSlowParcelThrottlesNeitherSmallerNorLaterOnes(t *testing.T) {
+	const bytes = 150_000
+	r := newRig(t, there)
+	r.deliver(bytes)
+	r.pass(time.Second)
+	r.confirmSent()
+	r.pass(3 * time.Second) // for the window to have its slack again
+	for range 10 {
+		r.deliver(bytes / 20)
+	}
+	if n := r.confirmSent(); n != 10 {
+		t.Errorf("%d of ten small ones went at once", n)
+	}
+	r.pass(5 * time.Second)
+	r.confirmSent()
+	r.deliver(bytes)
+	if r.deliver(bytes); r.confirmSent() != 2 {
+		t.Error("they still go one at a time")
+	}
+}

@@ -19,6 +19,9 @@ func (f *Forwarder) awaitRoom(r *Request, ch *channel, line *wait.Event[*Request
 		until = min(until, r.Arrived+deferrableWait)
 	}
 	if now < until {
+		if at := ch.congestion.resumeAt(r); r.deferrable() && at > now {
+			until = min(until, at)
+		}
 		r.lined = true
 		f.hold(r, line, until)
 		return true
@@ -39,7 +42,7 @@ func (f *Forwarder) callNext() bool {
 
 func (ch *channel) enterWindow(r *Request) {
 	if ch.window.Enter(inflight.LoadOf(r.bytes)); r.deferrable() {
-		ch.deferrables++
+		ch.deferrableBytes += r.bytes
 	}
 }
 
@@ -47,9 +50,8 @@ func (ch *channel) enterWindow(r *Request) {
 func (f *Forwarder) leaveWindow(r *Request) {
 	if ch := r.channel; r.deferrable() {
 		ch.congestion.note(r, f.env)
-		if ch.deferrables--; ch.deferrables == 0 {
-			f.waiting.Wake(&ch.vacated)
-		}
+		ch.deferrableBytes -= r.bytes
+		f.waiting.Wake(&ch.vacated)
 	}
 	if w, load := &r.channel.window, inflight.LoadOf(r.bytes); r.known && r.Outcome == call.Answered {
 		w.Confirm(load, f.env.Now()-r.enteredAt)
