@@ -13,7 +13,7 @@ import (
 // never repeats them, and they back off.
 
 const (
-	minPause, maxPause = 250 * time.Millisecond, 8 * time.Second
+	minPause, maxPause = 250 * time.Millisecond, 4 * time.Second
 	// calmTime after a pause, without another slow request, ends a congestion.
 	calmTime = 3 * call.Timeout
 	// deferrableWait is how long a deferrable request waits for room. It needs the rest of its time to cross the link.

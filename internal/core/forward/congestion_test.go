@@ -49,6 +49,9 @@ func TestParcelsBackOffWhileTheyTimeOut(t *testing.T) {
 	if n := len(r.sent); n < 4 || n > 20 {
 		t.Errorf("%d were sent in a minute", n)
 	}
+	for r.channels[there].deferrableBytes > 0 { // until there is a pause, and the window is empty
+		r.pass(testTick)
+	}
 	r.submit(call.Write, 1, largeName[:bytes])
 	if !slices.ContainsFunc(r.sent, func(m call.ForwardRequest) bool { return len(nameOf(m.Request)) == bytes }) {
 		t.Error("a client's write has to wait too")
