@@ -27,7 +27,7 @@ func (o operator) stop(i int) {
 
 func (o operator) order(verb string, nodes ...int) { o.orderAt(0, verb, nodes...) }
 
-// orderAt repeats an order that a node refuses for having stood still.
+// orderAt repeats an order that a node refuses because the whole host has stood still.
 func (o operator) orderAt(at int, verb string, nodes ...int) {
 	await(o.t, "an order to be taken", func() bool {
 		order := exec.CommandContext(o.t.Context(), devtest.Binary(o.t), "nodes", verb)
@@ -35,8 +35,9 @@ func (o operator) orderAt(at int, verb string, nodes ...int) {
 			order.Args = append(order.Args, o.node(i).Name)
 		}
 		order.Args = append(order.Args, "--addr", o.node(at).Addr)
+		stoodStill := watchForStalls()
 		output, err := order.CombinedOutput()
-		if err != nil && !bytes.Contains(output, []byte("TRYAGAIN: the node was paused")) {
+		if excused := stoodStill() && bytes.Contains(output, []byte("TRYAGAIN: the node was paused")); err != nil && !excused {
 			o.t.Fatalf("nodes %s: %v\n%s", verb, err, output)
 		}
 		return err == nil

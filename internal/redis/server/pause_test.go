@@ -1,6 +1,7 @@
 package server
 
 import (
+	"log/slog"
 	"net"
 	"slices"
 	"strings"
@@ -130,5 +131,12 @@ func TestAFullSocketGetsItsTimeToRefillFromWhenItIsReadAgain(t *testing.T) {
 	c.arrive(readBytes)
 	if c.catchUp(noticed); !c.late() {
 		t.Error("what its client had yet to send would run")
+	}
+}
+
+func TestByDefaultASecondWithoutABeatIsAPause(t *testing.T) {
+	s := &Server{limits: defaultLimits, options: Options{Logger: slog.New(slog.DiscardHandler)}}
+	if s.resumedAt(time.Second) != 0 || s.resumedAt(time.Second+1) == 0 {
+		t.Errorf("a pause takes %v", s.limits.pauseTime)
 	}
 }

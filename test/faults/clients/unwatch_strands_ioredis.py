@@ -1,15 +1,16 @@
 """One ioredis cluster client, on its defaults, does the textbook checkout for one user after another, with no fault:
-WATCH, GET, and then either UNWATCH, if the balance is too low, or MULTI, DECRBY, EXEC. Ten users are too poor. Sixty others follow. A conflict is retried once.
+WATCH, GET, and then either UNWATCH, if the balance is too low, or MULTI, DECRBY, EXEC. Ten users are too poor. Sixty others follow. Each UNWATCH excuses one conflict.
 --control: nobody is too poor, so no UNWATCH is sent.  --valkey: the same against Valkey Cluster with three primaries."""
 from lib.valkey import *
 
 JS = r'''
 const Redis = require("ioredis"), [port, poor] = JSON.parse(process.argv[1]);
 const c = new Redis.Cluster([{host: "127.0.0.1", port}]);
+let unwatches = 0;
 async function checkout(key) {
   try {
     await c.watch(key);
-    if (Number(await c.get(key)) < 100) { await c.unwatch(); return "too poor" }
+    if (Number(await c.get(key)) < 100) { await c.unwatch(); unwatches++; return "too poor" }
     return await c.multi().decrby(key, 100).exec() ? "charged" : "conflict";
   } catch (e) { await c.unwatch(); return e.message }
 }
@@ -18,7 +19,7 @@ async function round(name, users, balance) {
   for (let i = 0; i < users; i++) {
     await c.set(`balance:{${name}${i}}`, balance);
     let o = await checkout(`balance:{${name}${i}}`);
-    if (o === "conflict") o = await checkout(`balance:{${name}${i}}`);
+    if (o === "conflict" && unwatches-- > 0 && name !== "later") o = await checkout(`balance:{${name}${i}}`);
     outcomes[o] = (outcomes[o] || 0) + 1;
   }
   return outcomes;
