@@ -140,7 +140,7 @@ const (
 
 // run sends batches until each kind of event has happened often enough to mean something. They come
 // by chance, some only once in ten batches, so it goes on for as long as one that it lacks keeps coming.
-// It lets the flood ebb after some rounds, if a transaction has passed it, lest the last few be a matter of luck.
+// It lets the flood ebb after some rounds, if a transaction has committed through it, lest the last few be a matter of luck.
 func (tr *trial) run(ctx context.Context, letEbb func()) error {
 	const enough, patience, floodedRounds, mostRounds = 5, 5 * time.Minute, 50, 250 // of about 4 s each
 	defer letEbb()
@@ -157,7 +157,7 @@ func (tr *trial) run(ctx context.Context, letEbb func()) error {
 	for before := lacking(); before > 0; before = lacking() {
 		if tr.seen["round"]++; tr.seen["round"] > mostRounds {
 			return fmt.Errorf("%d rounds were not enough", mostRounds)
-		} else if tr.seen["round"] > floodedRounds && tr.seen["sound ok"]+tr.seen["spoiled conflict"] > 0 {
+		} else if tr.seen["round"] > floodedRounds && tr.seen["sound ok"] > 0 {
 			letEbb()
 		}
 		for _, step := range []func(context.Context) error{tr.pipeline, tr.transactions} {

@@ -2,6 +2,7 @@ package partition
 
 import (
 	"bytes"
+	"math"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/base/wire"
@@ -68,9 +69,10 @@ func Named(cluster *topology.Cluster, name []byte) (_ topology.Region, named boo
 	return 0, false
 }
 
-// Epoch returns the partition's epoch, given its lane's. It never falls.
+// Epoch returns the partition's epoch, given its lane's. It never falls. The lane's share
+// stops growing at 32 bits, which takes some 130,000 recoveries of several regions at once.
 func (h *Header) Epoch(laneEpoch lane.Epoch) int64 {
-	return int64(h.Moves)<<32 | int64(laneEpoch.Count())
+	return int64(h.Moves)<<32 | int64(min(laneEpoch, math.MaxUint32))
 }
 
 // DecodeHeader reads a stored header. It is on the path of every read, so it
