@@ -13,3 +13,5 @@ The first fix still failed one backup in 120. The run ended on a shard's last re
 **Cost.** A backup or an export waits for as long as undated writes keep coming. It says why after half a minute, and gives up after about two.
 
 **Tests.** `TestARunAmidWritesWithoutADateEndsAtAMomentThatItHas` and `backup/backup_by_command_amid_undated_writes.py`.
+
+**A regression.** The wait for a date began as the write was read, so a slow run failed on an old one before it had caught up. A model found that with `old_undated_write_stops_a_slow_backup.py`. The wait now begins at the log's end: see `TestASlowRunGetsPastAnOldWriteWithoutADate`.

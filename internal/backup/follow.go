@@ -168,7 +168,9 @@ func (f *follower) advance(ctx context.Context, t *tail, goal stream.Date) (wait
 			t.doubt.raise(t.read.Date)
 		}
 	}
-	f.calendar.observe(r.Date)
+	if f.calendar.observe(r.Date); r.More && !t.doubt.since.IsZero() { // no date bounds them before the run has caught up
+		t.doubt.since = time.Now()
+	}
 	awaited, bounded := t.End.Date < goal, t.doubt.boundedBy(t.read.Date, f.calendar)
 	if !bounded && f.passing && time.Since(t.doubt.since) > patience/2 {
 		return 0, fmt.Errorf("shard %d has writes without a date, as the nodes' clocks disagree: see `homestead status`", f.source.Number)

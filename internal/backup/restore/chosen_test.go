@@ -56,7 +56,7 @@ func TestALargeWriteIsGivenUpOnlyOnceItCannotRun(t *testing.T) {
 }
 
 func dialMock(t *testing.T, serve func(net.Conn)) *load.Server {
-	server, err := load.Dial(t.Context(), redis.Options{Addr: "mock", DisableIdentity: true, Dialer: func(context.Context, string, string) (net.Conn, error) {
+	server, err := load.Dial(t.Context(), redis.Options{Addr: "127.0.0.1:1", DisableIdentity: true, Dialer: func(context.Context, string, string) (net.Conn, error) {
 		near, far := net.Pipe()
 		go serve(far)
 		return near, nil
@@ -116,6 +116,17 @@ func TestAUserIsRestoredAlthoughTheirFormerHomeIsCutOff(t *testing.T) {
 		s := new(job).newSender(t.Context())
 		if err := errors.Join(s.replace(home, &user{name: []byte("ann")}), s.flush()); err != nil {
 			t.Error(err)
+		}
+	})
+}
+
+func TestARestoreSoonLeavesAHomeThatIsSilent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		began, home := time.Now(), dialMock(t, answerWrites(func([]byte) string { return "*1" })) // and no more
+		home.FallBackOn(dialMock(t, answerWrites(func([]byte) string { return "+OK" })))
+		s := new(job).newSender(t.Context())
+		if err := errors.Join(s.replace(home, &user{name: []byte("ann")}), s.flush()); err != nil || time.Since(began) > 15*time.Second {
+			t.Errorf("it takes %v (%v)", time.Since(began), err)
 		}
 	})
 }

@@ -108,8 +108,8 @@ func TestATakeoverDropsNoMembersOfAKeyThatStays(t *testing.T) {
 	}
 	h.step(program(Atomic, "hs.load {p} 5 0 fence {p}other"))
 	h.step(program(Atomic, "hs.load {p} 7 0 fence {p}other; hs.load {p} 7 0 unfence -"))
-	if got := h.words("HGETALL", "{p}hash"); got != source.words("HGETALL", "{p}hash") {
-		t.Errorf("the hash reads %.80q", got)
+	if got := h.words("HGETALL", "{p}hash"); got != source.words("HGETALL", "{p}hash") || !bytes.Contains(h.contents(), []byte("kettle")) {
+		t.Errorf("the hash has lost members, and reads %.80q", got)
 	}
 }
 

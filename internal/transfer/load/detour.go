@@ -1,6 +1,7 @@
 package load
 
 import (
+	"context"
 	"errors"
 	"strings"
 	"sync/atomic"
@@ -12,7 +13,9 @@ import (
 const (
 	// After detourAfter without a way to a region, or from it to the others, commands take the detour for detourTime.
 	detourAfter, detourTime = 3 * time.Second, 30 * time.Second
-	cutOff                  = "this region is cut off from the others"
+	// silenceTime is how long one attempt waits for its answers, if there is another way.
+	silenceTime = 10 * time.Second
+	cutOff      = "this region is cut off from the others"
 )
 
 type detour struct {
@@ -35,5 +38,19 @@ func (d *detour) note(failure error, since time.Time) {
 	answered := errors.As(failure, new(redis.Error)) && !strings.Contains(failure.Error(), cutOff)
 	if d.by != nil && !answered && time.Since(since) > detourAfter {
 		d.until.Store(new(time.Now().Add(detourTime)))
+	}
+}
+
+// attempt sends a pipeline. Each reply has its own error.
+func (d *detour) attempt(ctx context.Context, pipe redis.Pipeliner) {
+	if d.by == nil {
+		_, _ = pipe.Exec(ctx)
+		return
+	}
+	began := time.Now()
+	ctx, cancel := context.WithTimeout(ctx, silenceTime)
+	defer cancel()
+	if _, err := pipe.Exec(ctx); err != nil {
+		d.note(err, began)
 	}
 }

@@ -170,7 +170,7 @@ func (s *Server) Run(ctx context.Context, commands []Command) ([]*redis.Cmd, err
 			replies[i].SetFirstKeyPos(1)
 			_ = pipe.Process(ctx, replies[i]) // which only queues it
 		}
-		_, _ = pipe.Exec(ctx) // each reply has its own error
+		way.detour.attempt(ctx, pipe)
 		sent := len(open)
 		if open = slices.DeleteFunc(open, func(i int) bool { return !passing(replies[i].Err()) }); len(open) == 0 {
 			break
