@@ -12,4 +12,4 @@ The first attempt only spaced the repeats out, and backed off after timeouts. Th
 
 **What is left.** The sixty sends take about 80 s on a crowded host, though they are 12 s of one link, and a fifth of the other writes still fail. For the first 40 s, they share the links with 48 MB of log that the lagging region fetches. A delivery that ran but timed out is sent whole again. Clients' own writes of that size are still repeated.
 
-**Tests.** `TestABacklogOfSendsDrainsOverASlowLink` in `internal/lab/sim`, those in `internal/core/forward/congestion_test.go`, and `events/send_backlog_collapses_a_link.py` and `events/feed_backlog_collapses_a_link.py`.
+**Tests.** `TestABacklogOfSendsDrainsOverASlowLink` and `TestAFeedsBacklogDrainsOverASlowLink` in `internal/lab/sim`, those in `internal/core/forward/congestion_test.go`, and `events/send_backlog_collapses_a_link.py` and `events/feed_backlog_collapses_a_link.py`.

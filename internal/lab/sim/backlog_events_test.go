@@ -111,3 +111,28 @@ func TestASnapshotGetsPastAMediumKeyThatIsNeverConfirmedInTime(t *testing.T) {
 		}
 	})
 }
+
+func TestAFeedsBacklogDrainsOverASlowLink(t *testing.T) {
+	t.Parallel()
+	l := roomyLayout()
+	l.shards = 6
+	playOn(t, l, 1, func(w *world) {
+		const changes = 2000
+		w.feedOrder("CREATE", "doc", "MATCH", "doc:*")
+		var streams []string
+		for i := range 16 {
+			streams = append(streams, fmt.Sprintf("feed:{doc:%d}", i))
+		}
+		defer w.throttleWest(300_000)()
+		var calls []*call.Call
+		for i := range changes {
+			key := fmt.Sprintf("doc:{eu-west/%d}", i)
+			calls = append(calls, callOf(call.Write, key, []string{"SET", key, w.noise(3900)}))
+		}
+		for some := range slices.Chunk(calls, 250) {
+			w.callAll(w.gateway(euWest), some...)
+		}
+		failed := w.awaitBacklog(90*second, "XLEN", streams, changes)
+		w.expect(failed < 0.4, "%.2f of a visitor's writes have failed", failed)
+	})
+}
