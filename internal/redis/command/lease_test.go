@@ -12,7 +12,9 @@ func TestARestoresWriteIsRefusedAfterItsDeadline(t *testing.T) {
 		millisLeft int64
 		want       string
 	}{{-1, "$-1"}, {1, "$3 old"}} {
+		h.env.Fenced = true
 		h.words("HS.LOAD", "p", "1", "0", LoadPut, source.loadable()[0], fmt.Sprint(h.env.NowMillis+c.millisLeft))
+		h.env.Fenced = false
 		h.check("get {p}k", c.want)
 	}
 }
