@@ -5,48 +5,43 @@ Models left these while testing or fixing. None has a script yet. "Seen" means t
 ## The core and folders
 
 - Seen once: rueidis's cluster client skipped a number between two confirmed `INCR`s, 6 s after two regions' power cut. A late `UNKNOWN` write would explain it. 414,000 unique pushes did not repeat it.
-- Seen: after a cut of 200 s, a node adopts two neighbours' date that is 6 s ahead. No key expired early, but lossy links might reverse that race.
 - Seen: a node that gets SIGTERM on a full disk can log that it cannot go on safely.
-- Seen: after a power cut with one region dead, status offers `vouch` and no `declare-lost`.
-- Seen: while the history bucket merely fails, clients are told that data is damaged.
-- A gateway's open connection may read older values after `declare-lost`.
-- In format 5, an order that gives up data sets no date, so older tokens may pass.
-- Clones of whole machines still delete the original's history objects. An order about a single region spares none.
-- A move now waits for a staying member whose disk is full or hung, though moving is a remedy for that.
-- Not tried: slewed or stopped clocks, failing writes as the only fault, several reactors with faults, shards of several GB, a zone that is down for over a minute.
+- Seen once: with the disk of its note frozen, a node outlasted SIGTERM by 20 s, and status did not say which disk to replace.
+- After an order that gives up data, an open connection is told at its next read, but not in a write's own reply.
+- A node that returns to its first machine, and is killed within 250 ms of learning so, may take itself for a clone.
+- A note that meets `EDQUOT` is not written in place, and an upgrade with 32 shards or more enlarges it.
+- `HasServed` asks only the leader's machine.
+- Never reproduced: [a write that survives only on an absent member](bug-outranked-tail.md), and [a peer that has lost its `holders` file](twins.md).
+- Not tried: slewed or stopped clocks, shards of several GB, a zone that is down for over a minute, handovers that load causes or that meet backups, and clones whose note and data were imaged at different moments.
 
 ## Regions and upgrades
 
-- One of 1,000 fresh seeds that change regions made no progress (9100152, at d733b12f). Its trace shows [the damaged leader of stale members](bug-damaged-leader-of-stale-members.md).
-- If a region's nodes go back after `finish-upgrade` has said only that its order is stored, the format may rise later and stop them.
-- Seen: a drained node that is stopped holds up `finish-upgrade` and `regions add` for a minute.
-- After a removed node's name is reused on another host, status dials the old address.
-- A removed region's users may have their history in the bucket everywhere.
-- In format 5, idle gateways may refuse bursts, and a node that goes back and forward quickly may count as moved.
-- Not tried: the manual's loop of evictions on Kubernetes.
+- Seen: `homestead nodes drain` exits on one `TRYAGAIN` from a paused node.
+- Not tried: zones, drains and lossy links between two releases.
 
 ## Backups and imports
 
-- Pruning can delete the moment that a long restore is reading.
-- `SCAN`, `DBSIZE` and feeds show the steps of a fenced restore. Seen: status is healthy while a dead restore's fence stands.
+- Seen three times: a first `backup create` failed against a SeaweedFS that had just started, once with a broken connection.
 - Seen: with 2% of a bucket's calls failing, status calls a backup failing that is 5 s old.
-- If the step that fences a large user is refused as late, or its reply is lost, `unlessErased` may take the retry for a success, and the user is restored unfenced.
-- A proxy's bare 404 may count as a missing object.
+- Seen: an import from Homestead without `--follow` waits for sends, and then fails, blaming writers.
+- Seen once: with an election every 15 s, an idle cluster's logs kept an erased value for over ten minutes.
+- Gateways are not ready behind a restore's fence, which may keep it from resuming through a Kubernetes Service.
+- After `HS.FENCE OFF`, each large user who was half written needs a restore of their own, and sends may reach receivers who were not restored.
 - A follower finds missing objects, but not changed ones.
-- A gap that follows an order sends no tombstones for the erasures in it.
-- Not tried: Sentinel, a source with TLS, managed or proxied Redis, Valkey's atomic migration of slots, an import amid an upgrade or on full disks.
+- Not tried: managed or proxied Redis, Valkey's atomic migration of slots, Sentinel promoting a replica that was cut off, an import amid an upgrade or on full disks, a region that is added during a whole restore, and a restore of format 7 into format 6.
 
 ## Clients, feeds and sends
 
+- The cure for an idle asyncio client's repeats rests on a delay of 0.1 s. A loop that was slowed by 0.3 s a turn repeated nothing, in one run.
+- Seen: redis-py's plain `dbsize()` on a cluster client gave 10 of 33.
+- Seen: asyncio's first burst after a restart hung twice, perhaps in the library.
+- Seen: a rueidis connection that is given back without `UNWATCH` gets `CROSSSLOT` for other users.
+- Seen: a user's own `HS.SCAN` under `ONCE` gets `NOPERM` once they gain patterns.
 - Seen: a change of peer authority gives gateways' clients `UNKNOWN`, if both authorities have one name and no key id.
-- Seen: a script's own error that begins with `UNKNOWN` makes the Go client retry.
-- A restarted `Consume` makes its group anew, with no `ErrGap`, after its feed was dropped and created again.
-- The cure for an idle asyncio client rests on a delay of 0.1 s, so a slower client may still repeat writes.
-- Seen: at clean stops, asyncio's, node-redis's and rueidis's cluster clients get some errors, though two nodes are up.
-- 512 waiters with 128 keys each on one shard may be refused with no fault. A stop refuses redis-py's `WATCH` for as long as one of its connections stays busy.
+- Seen: Lua's `string.format`, `fmod`, `modf` and `for` reject the string `inf`. A malformed value from `HS.LOAD` can give a malformed reply.
+- Seen once: a declared gap also skipped changes from after the link had healed. Readers did get `GAP`.
+- The nodes' exchange of `WATCH`es has a seeded test, but is not in the simulation. An `EXEC` that is refused after a pause seems to drop its `WATCH` there.
+- Clients' forwarded writes of 4 to 256 KiB are repeated on a full link without backing off.
+- 512 waiters with 128 keys each on one shard may be refused with no fault.
 - A file that is copied in place without truncation keeps its old closing line.
-- After a restore to before a feed existed, an ID made from a date still gives nil.
-- The shop can put back an older cookie than a later answer gave.
-- Seen: an `XTRIM` that rewrites a stream reaches a feed as `set`.
-- Sends wait, with no word in status, while a client's own key `homestead:restore` exists after a whole restore.
-- Not tried: outside certificates for clients, a new token key, rights that change amid a transaction.
+- Not tried: `WATCH` amid cuts within a region, thousands of watchers, and feeds with a bucket for history.
