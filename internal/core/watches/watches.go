@@ -56,8 +56,8 @@ type Watch struct {
 type suspicion struct {
 	begun bool
 	since time.Duration
-	// claim is the id of the first that it has met.
-	claim uint64
+	// These are the ids of the first that it has met without a WATCH of its own, and with one.
+	claim, watchedClaim uint64
 }
 
 func (s *suspicion) begin(now time.Duration) {
@@ -263,11 +263,17 @@ func (l *Ledger) meets(claim Entry, fromAfar bool, now time.Duration) bool {
 			}
 		}
 	}
-	met := slices.ContainsFunc(all, func(s *suspicion) bool { return s.claim == claim.ID })
+	place := func(s *suspicion) *uint64 {
+		if claim.First != 0 {
+			return &s.watchedClaim
+		}
+		return &s.claim
+	}
+	met := slices.ContainsFunc(all, func(s *suspicion) bool { return *place(s) == claim.ID })
 	recent := false
 	for _, s := range all {
-		if s.begin(now); !met && s.claim == 0 {
-			s.claim, met = claim.ID, true
+		if s.begin(now); !met && *place(s) == 0 {
+			*place(s), met = claim.ID, true
 		}
 		recent = recent || now-s.since < RefusalTime
 	}

@@ -174,3 +174,12 @@ func TestNobodyWaitsForANodeThatHasStopped(t *testing.T) {
 		t.Errorf("a WATCH took %v", r.now-began)
 	}
 }
+
+func TestAnotherWatchDoesNotUseUpALostOne(t *testing.T) {
+	r := newRegion(1)
+	r.nodes[0].Ledger.Lose(r.nodes[0].watch(7, false))
+	r.nodes[1].ask(Request{Claim: 7, First: 1})
+	if r.run(2 * RefusalTime); !r.nodes[1].refuses(7) {
+		t.Error("its own transaction runs")
+	}
+}
