@@ -16,6 +16,8 @@
 
 A model that tested this found that the session began anew as soon as the error was made. But an `MGET` replies with only the first of its parts' errors, and a `BLPOP` that timed out took it for news of a job. The session now ends only once the error is a reply.
 
+[The fix for waiters](bug-later-waiter-takes-an-earlier-job.md) then undid that for `BLPOP`, which the test showed in CI.
+
 **Cost.** One to three bytes in each answer within a region, and two for each shard in a connection's memory. After such an order, each connection that had used those shards gets one error. A write is not refused, as it has run by the time its answer shows the branch. A pool's new connections have seen nothing, and are told nothing.
 
 **Tests.** `TestAConnectionIsToldOnceThatDataWasGivenUp`, `TestAConnectionIsToldOfGivenUpDataWhateverHidesItsFirstError`, `TestAnswersShowThatAnOrderHasGivenUpData`, and in `folders/`: `open_connection_goes_backward.py` and `connection_is_not_told_of_an_order.py`.

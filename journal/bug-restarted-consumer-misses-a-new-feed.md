@@ -8,6 +8,8 @@ A model found it by reading. If a feed was dropped or left out of a restore, and
 
 A gap for every new group on a key that had a feed would need no list, but is false for a group that really is new. A gap without the option would break programs that answer `NOGROUP` by creating the feed and the group again.
 
+A model that tested this found that `MKSTREAM RESUME`, sent before the feed was created again, made a group that the new feed then took for a new one. That is now refused with `NOGROUP`. Its script is `events/mkstream_resume_hides_a_gap.py`.
+
 **Cost.** The list needs format 7. A restore to before the group's creation has no trace of it.
 
 **Tests.** `TestAGroupThatWasLostWithItsFeedResumesWithAGap` in `internal/redis/command`, and `TestAGroupThatWasLostWithItsFeedGetsAGap` in `client`.

@@ -6,6 +6,8 @@ A model saw it, testing the Go client. A script returned the error `UNKNOWN user
 
 **Fix.** Where a script's error undoes a transaction, it gets `ERR` before any of the six codes that tell a request's fate. That serves every client, which a mark for the Go client alone would not. A plain `EVAL` gives what Redis does. The Go client compares whole codes.
 
+A model that tested this found that the prefix was missing if the send was inside the script, as it was given only to programs already known to be atomic. Its script is `events/sending_scripts_error_passes_for_the_clusters.py`.
+
 **Cost.** A program that looks for its own `UNKNOWN ...` from `HS.DO` finds it after `ERR`.
 
 **Tests.** `TestAScriptsOwnErrorSaysNothingOfItsRequestsFate` in `internal/redis/command`, and `TestOnlyAWholeCodeGivesATypedError` in `client`.

@@ -10,6 +10,7 @@ Models left these while testing or fixing. None has a script yet. "Seen" means t
 - After an order that gives up data, an open connection is told at its next read, but not in a write's own reply.
 - A node that returns to its first machine, and is killed within 250 ms of learning so, may take itself for a clone.
 - A note that meets `EDQUOT` is not written in place, and an upgrade with 32 shards or more enlarges it.
+- The rebuild of a damaged leader from another region has no model, and waits while a third region is down.
 - `HasServed` asks only the leader's machine.
 - Never reproduced: [a write that survives only on an absent member](bug-outranked-tail.md), and [a peer that has lost its `holders` file](twins.md).
 - Not tried: slewed or stopped clocks, shards of several GB, a zone that is down for over a minute, handovers that load causes or that meet backups, and clones whose note and data were imaged at different moments.
@@ -22,6 +23,7 @@ Models left these while testing or fixing. None has a script yet. "Seen" means t
 ## Backups and imports
 
 - Seen three times: a first `backup create` failed against a SeaweedFS that had just started, once with a broken connection.
+- Seen: the restore of one shard failed when the only node that it knew died.
 - Seen: with 2% of a bucket's calls failing, status calls a backup failing that is 5 s old.
 - Seen: an import from Homestead without `--follow` waits for sends, and then fails, blaming writers.
 - Seen once: with an election every 15 s, an idle cluster's logs kept an erased value for over ten minutes.
@@ -33,6 +35,8 @@ Models left these while testing or fixing. None has a script yet. "Seen" means t
 ## Clients, feeds and sends
 
 - The cure for an idle asyncio client's repeats rests on a delay of 0.1 s. A loop that was slowed by 0.3 s a turn repeated nothing, in one run.
+- Seen twice, on crowded cores: with `-every-step` and all clients, the test of planned steps failed before its first step, as go-redis's bulk load made no progress.
+- Seen: `TestLibrariesWorkUnchanged` fails in redis-py's `Lock` if its host stops for 2 s.
 - Seen: redis-py's plain `dbsize()` on a cluster client gave 10 of 33.
 - Seen: asyncio's first burst after a restart hung twice, perhaps in the library.
 - Seen: a rueidis connection that is given back without `UNWATCH` gets `CROSSSLOT` for other users.

@@ -13,11 +13,14 @@ Models that had written none of the fixes read each change to an existing test o
 | Two tests of scripts' errors | They expect a limit of 1.2 s. | [BullMQ needs it](bug-bullmq-never-finishes-a-job.md). |
 | redis-py in `test/clients` | It need not go straight to leaders, nor outlive the killing of all its nodes. | It is now given one node. |
 | The bound of 80 ms on a write at a handover | It is 140 ms. | Early writes were taken out. |
+| The comparisons of a cluster with Valkey | Their connections are `patient`. | [A long pipeline is rightly refused](flaky-tests.md) otherwise. |
+| `TestRefusalsRepeatAndReorderNothing` | Its flood ebbs after 50 rounds, once each client has committed through it. | [The rest came by luck](flaky-tests.md). The reader asked for the commit. |
+| `TestEqualDisksFillTogether` | Its deletes have no timeout of their own. | A `patient` client should have none. |
+| Four tests in `test/clients` | They retry an error, but no wrong result, if the test's own process stood still for 1 s. | Nodes refuse what waited through a pause. |
+| The rig of `internal/redis/server` | It notices only the pauses that a test makes. | One test keeps the real limit. |
+| `clients/ioredis_timer_turns_back.py` | Without cluster ports, the client may be turned twice. | That variant always failed. It now demands directly that nothing runs unguarded. |
+| `TestADeadStreamHoldsUpNoOther` | It waits until the shard has stored its feeds' progress, before the kill. | Its restart otherwise overran a log of 8 KiB, which is rightly a gap. |
 
-These are looser for no good reason, and have yet to be made strict again:
-
-- `TestABacklogHoldsUpOnlyItsOwnSlots` lost its case of one batch.
-- `TestAScriptHasMoreStepsButNoMoreWrites` takes its steps beside a script, and no longer inside one.
-- The simulation's `drawEpisode` readmits a node only as an episode's last step. Most scripted runs are dated 2008, where generations ignore the date.
+Two limits of new tests have no good reason. The simulation's `drawEpisode` readmits a node only as an episode's last step. Most scripted runs are dated 2008, where generations ignore the date.
 
 `TestThePreviousReleaseIsUpgradedAndPutBackWithoutAStop` failed once on [work that did not land](work-that-did-not-land.md). That has not been reproduced. The test no longer prints a line for each stop, which had buried its cause.

@@ -588,6 +588,8 @@ func TestAGroupThatWasLostWithItsFeedResumesWithAGap(t *testing.T) {
 			h.feed.ID++
 		}
 		s := h.stream
+		s.check("xgroup create feed:{f:0} g 0 mkstream resume", "-NOGROUP …")
+		s.check("exists feed:{f:0}", ":0")
 		h.onStream(event.Open, nil)
 		h.cursor = event.Cursor{}
 		h.relay(program(Single, "set {p}a 2"))

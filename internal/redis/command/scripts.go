@@ -73,7 +73,7 @@ func eval(r *Runner, args [][]byte) error {
 		// As in Valkey, a script's error undoes nothing, so it is just a reply. HS.DO undoes all.
 		text, failed := reply.Failure()
 		if failed {
-			if host.failure = replyError(text); r.atomic && passesForTheClusters(text) {
+			if host.failure = replyError(text); passesForTheClusters(text) {
 				host.failure = "ERR " + replyError(text)
 			}
 		}

@@ -199,5 +199,7 @@ func TestAScriptsOwnErrorSaysNothingOfItsRequestsFate(t *testing.T) {
 		commands := [][][]byte{{[]byte("eval"), []byte("return {err = ARGV[1]}"), []byte("0"), []byte(text)}}
 		h.expect(&Program{Mode: Atomic, Commands: commands}, want)
 		h.expect(&Program{Mode: Single, Commands: commands}, "-"+text)
+		commands[0][1] = []byte("redis.call('hs.send', 'incr', '{q}') return {err = ARGV[1]}")
+		h.expect(&Program{Mode: Multi, Commands: commands}, want)
 	}
 }

@@ -74,7 +74,7 @@ func (c *conn) executeBlocking(name []byte, spec *command.Spec, args [][]byte) {
 // timeOut ends a wait. Saying that nothing came is a read like any other, and is refused where that would be.
 func (c *conn) timeOut(name []byte, spec *command.Spec, args, condition [][]byte) {
 	came := c.isMet(name, condition, func(out []byte, result *call.Result) []byte {
-		if result.Outcome != call.Answered {
+		if !wasRead(result) {
 			return appendResult(out, result)
 		}
 		return resp.AppendNullArray(out, c.resp3)
@@ -90,13 +90,17 @@ func (c *conn) isMet(name []byte, condition [][]byte, otherwise func([]byte, *ca
 	blocking.Ask(&k.Request, condition)
 	program := k.Program
 	c.dispatch(shape{render: func(out []byte, result *call.Result) []byte {
-		if ended, met = true, result.Outcome == call.Answered && !program.Unmet(result.Reply); met {
+		if ended, met = true, wasRead(result) && !program.Unmet(result.Reply); met {
 			return out
 		}
 		return otherwise(out, result)
 	}})
 	c.await(func() bool { return ended })
 	return met
+}
+
+func wasRead(result *call.Result) bool {
+	return result.Outcome == call.Answered && string(result.Reply) != sessionEnded
 }
 
 func foundNothing(result *call.Result) bool {
