@@ -22,7 +22,7 @@ Models left these while testing or fixing. None has a script yet. "Seen" means t
 
 ## Backups and imports
 
-- Seen three times: a first `backup create` failed against a SeaweedFS that had just started, once with a broken connection.
+- Seen four times: a first `backup create` failed against a SeaweedFS that had just started. Twice the reply with `backup.json` broke off, which is not tried again.
 - Seen: the restore of one shard failed when the only node that it knew died.
 - Seen: with 2% of a bucket's calls failing, status calls a backup failing that is 5 s old.
 - Seen: an import from Homestead without `--follow` waits for sends, and then fails, blaming writers.
@@ -43,6 +43,8 @@ Models left these while testing or fixing. None has a script yet. "Seen" means t
 - Seen: a user's own `HS.SCAN` under `ONCE` gets `NOPERM` once they gain patterns.
 - Seen: a change of peer authority gives gateways' clients `UNKNOWN`, if both authorities have one name and no key id.
 - Seen: Lua's `string.format`, `fmod`, `modf` and `for` reject the string `inf`. A malformed value from `HS.LOAD` can give a malformed reply.
+- Seen once, in a checked record on a crowded host: a feed gave `GAP` after power cuts, overload and two regions' wipes, though two regions had kept their disks. That run also had 27 s of refusals after the power cuts.
+- Seen: a job for a waiter with several keys waited 0.9 s behind an earlier waiter, where it had taken 0.14.
 - Seen once: a declared gap also skipped changes from after the link had healed. Readers did get `GAP`.
 - The nodes' exchange of `WATCH`es has a seeded test, but is not in the simulation. An `EXEC` that is refused after a pause seems to drop its `WATCH` there.
 - Clients' forwarded writes of 4 to 256 KiB are repeated on a full link without backing off.

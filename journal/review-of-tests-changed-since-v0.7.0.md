@@ -19,7 +19,7 @@ Models that had written none of the fixes read each change to an existing test o
 | Four tests in `test/clients` | They retry an error, but no wrong result, if the test's own process stood still for 1 s. | Nodes refuse what waited through a pause. |
 | The rig of `internal/redis/server` | It notices only the pauses that a test makes. | One test keeps the real limit. |
 | `clients/ioredis_timer_turns_back.py` | Without cluster ports, the client may be turned twice. | That variant always failed. It now demands directly that nothing runs unguarded. |
-| `TestADeadStreamHoldsUpNoOther` | It waits until the shard has stored its feeds' progress, before the kill. | Its restart otherwise overran a log of 8 KiB, which is rightly a gap. |
+| `TestADeadStreamHoldsUpNoOther` | With cramped logs, it waits until the shard has stored its feeds' progress, before the kill. | Its restart otherwise overran a log of 8 KiB, which is rightly a gap. |
 
 Two limits of new tests have no good reason. The simulation's `drawEpisode` readmits a node only as an episode's last step. Most scripted runs are dated 2008, where generations ignore the date.
 

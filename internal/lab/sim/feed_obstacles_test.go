@@ -79,7 +79,9 @@ func TestADeadStreamHoldsUpNoOther(t *testing.T) {
 					return fmt.Sprintf("%s has got to %v of %d", c.Key, c.Copy[key], written)
 				})
 			}
-			w.awaitFeedProgress() // or the dead shards' restart could overrun their own logs, which is a gap in every stream
+			if overrun { // or the dead shards' restart could overrun their own logs, which is a gap in every stream
+				w.awaitFeedProgress()
+			}
 			write(5)
 			restart := w.kill(slices.DeleteFunc(slices.Clone(w.nodes()), func(p *process) bool { return p.cells()[0].Shard() == 0 })...)
 			write(300)

@@ -4,6 +4,7 @@ package buckettest
 import (
 	"context"
 	"fmt"
+	"io"
 	"net"
 	"os"
 	"os/exec"
@@ -77,7 +78,7 @@ func start(t testing.TB, moreIdentities string) (url string) {
 	return fmt.Sprintf("s3://%s/test?endpoint=http://%s&region=%s", bucket, endpoint, region)
 }
 
-// makeBucket returns once the server stores objects.
+// makeBucket returns once the server stores objects, and gives them back.
 func makeBucket(ctx context.Context, endpoint string) error {
 	client, err := minio.New(endpoint, &minio.Options{Creds: credentials.NewStaticV4(access, secret, ""), Region: region, MaxRetries: 1})
 	if err != nil {
@@ -85,10 +86,23 @@ func makeBucket(ctx context.Context, endpoint string) error {
 	}
 	for deadline := time.Now().Add(longestStart); ; time.Sleep(startPollInterval) {
 		_ = client.MakeBucket(ctx, bucket, minio.MakeBucketOptions{}) // it may exist by now
-		if _, err = client.PutObject(ctx, bucket, "ready", strings.NewReader("yes"), 3, minio.PutObjectOptions{}); err == nil || time.Now().After(deadline) {
+		if _, err = client.PutObject(ctx, bucket, "ready", strings.NewReader("yes"), 3, minio.PutObjectOptions{}); err == nil {
+			err = readBack(ctx, client, "ready")
+		}
+		if err == nil || time.Now().After(deadline) {
 			return err
 		}
 	}
+}
+
+func readBack(ctx context.Context, client *minio.Client, name string) error {
+	object, err := client.GetObject(ctx, bucket, name, minio.GetObjectOptions{})
+	if err != nil {
+		return err
+	}
+	defer func() { _ = object.Close() }()
+	_, err = io.ReadAll(object)
+	return err
 }
 
 func freePorts(t testing.TB, n int) (ports []int) {
