@@ -26,7 +26,7 @@ CI failed three tests on a commit that had just passed, and a model then ran the
 | `TestAPurgeReachesTheBucket` | Pebble deleted a table between the test's listing and its reading. Asking why led to [a bug](bug-a-reader-keeps-erased-tables.md). | Such a table counts as empty. |
 | `TestProbeTimesEverythingAndLeavesNothing` | The probe of a machine failed if that stalled for a second at its end, though stalls are what it measures. | It waits for ten. The test is unchanged. |
 | `TestEqualDisksFillTogether` | Its client called itself `patient`, but gave up on a pipeline of many thousand deletes after go-redis's default timeout, and sent all of it again. | It waits as long as the test does. |
-| `TestRefusalsRepeatAndReorderNothing`, again | One transaction in ten passes the flood: 43 of 400, and 41 with v0.7.0. On a saturated host one in 25 did, and a client that lacked its fifth went five minutes without. By the odds, that fails a few runs in a hundred on a quiet host too. | The flood is whole until each client has finished, or has had 50 rounds and committed a transaction through it. It then falls from six times the link to twice. The events that each client needs, the limits and the audit are the same. |
+| `TestRefusalsRepeatAndReorderNothing`, again | One transaction in ten passes the flood: 43 of 400, and 41 with v0.7.0. On a saturated host one in 25 did, and a client that lacked its fifth went five minutes without. By the odds, that fails a few runs in a hundred on a quiet host too. | The flood is whole until each client has finished, or has had 50 rounds and committed a transaction through it. It then falls from six times the link to twice. The events that each client needs, the limits and the audit are the same. It passed 30 runs of 30 on a crowded host, before the second reader asked for the commit. |
 
 The test command also ran 32 packages at once, each as if it had all 32 cores, beside the compiler. It now runs six, and begins with the longest.
 

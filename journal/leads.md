@@ -43,7 +43,7 @@ Models left these while testing or fixing. None has a script yet. "Seen" means t
 - Seen: a user's own `HS.SCAN` under `ONCE` gets `NOPERM` once they gain patterns.
 - Seen: a change of peer authority gives gateways' clients `UNKNOWN`, if both authorities have one name and no key id.
 - Seen: Lua's `string.format`, `fmod`, `modf` and `for` reject the string `inf`. A malformed value from `HS.LOAD` can give a malformed reply.
-- Seen once, in a checked record on a crowded host: a feed gave `GAP` after power cuts, overload and two regions' wipes, though two regions had kept their disks. That run also had 27 s of refusals after the power cuts.
+- Seen once, in a checked record on a crowded host: a feed gave `GAP` after power cuts, overload and two regions' wipes, though two regions had kept their disks. [Several leaps](bug-leaps-passed-for-another-history.md) may have been the cause. That run also had 27 s of refusals after the power cuts.
 - Seen: a job for a waiter with several keys waited 0.9 s behind an earlier waiter, where it had taken 0.14.
 - Seen once: a declared gap also skipped changes from after the link had healed. Readers did get `GAP`.
 - The nodes' exchange of `WATCH`es has a seeded test, but is not in the simulation. An `EXEC` that is refused after a pause seems to drop its `WATCH` there.

@@ -63,7 +63,7 @@ func contradicts(log *lane.Log, p lane.Point) bool {
 		return !log.Holds(p)
 	}
 	last := log.PointAt(log.Applied) // of a lane that may have started empty since, with any epoch
-	return p.Before(last) || log.Applied > 0 && p.Epoch.FarAbove(last.Epoch)
+	return p.Before(last) || log.Applied > 0 && p.Epoch.FarAbove(max(last.Epoch, log.Promised))
 }
 
 // gather takes the lanes in turns, and an entry only after the handoffs that it names.
