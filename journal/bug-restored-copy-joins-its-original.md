@@ -32,6 +32,10 @@ Nothing on a disk can tell a copy from its original, as a clone has all of it. T
 
 One harmless history looks the same as a copy: a rolling restart that changes every address at once. It now takes two rounds, and `init` says so. `rolling_change_of_addresses.py` moves eight nodes of nine and then the last, under the same limits. A flag for `init` could have allowed one round, at the cost of a field that v0.6.0 cannot read.
 
-v0.6.0 makes no such check, and gives a name away before it answers. So the dialler claims to need format 6 if its file has the node elsewhere, or as gone. It cannot do that for a node that its file has never heard of, as a gateway with an old file must reach added nodes during the upgrade. Only the token key guards that case, as v0.6.0's manual said. The dialler has the same file and the same records in both, so only the listener could tell, and that is v0.6.0. `TestACopyCallsNoAddedNodeOfAnEarlierRelease` is expected to fail.
+v0.6.0 makes no such check, and gives a name away before it answers. So the dialler claims to need format 6 if its file has the node elsewhere, or as gone.
+
+For a node that its file had never heard of, it at first made no such claim, as a process with an old file must reach added nodes during the upgrade. The dialler has the same file and records in a copy, so we thought that only the listener could tell. But it also knows whom it has met. It now calls such a node only after a node of v0.6.0 has called it, or taken its call at a listed address. No real node knows a copy's addresses, so that never happens in a copy that runs later releases. A copy that runs v0.6.0 itself calls the real nodes whatever a later release does.
+
+**Cost.** A gateway with an old file that starts when only added nodes still run v0.6.0 cannot reach those. A node can once one has called it. The log says to upgrade them, or to give the process the latest file.
 
 **Tests.** `kin_test.go`, `TestClientsAreNotSentToAnUnlistedNodeThatNobodyHasHeard`, and both scripts with `--by-hand --same-key`.

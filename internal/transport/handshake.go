@@ -199,6 +199,7 @@ func (t *Transport) introduce(raw net.Conn, ch *channel, address string) error {
 		if t.options.Filed != nil && c.peer.Reads >= landmarksSince {
 			t.landmarks.add(ch.peer, address)
 		}
+		t.noteKin(&c.peer)
 		return ch, t.vet(c)
 	})
 }
@@ -214,6 +215,9 @@ func (t *Transport) ask(c *connection, h hello, address string) (err error) {
 	}
 	if c.peer.Eviction != 0 && t.options.Claim.Instance != 0 {
 		t.evict(c.peer)
+	}
+	if c.peer.Reads < h.Needs && c.peer.Reads >= t.needs(h.To) {
+		return errUnchecked
 	}
 	return t.check(c.peer)
 }
@@ -241,6 +245,7 @@ func (t *Transport) welcome(raw net.Conn) error {
 			_ = writeHello(c.stream, hello{Reads: wire.Newest, Refusal: err.Error(), Eviction: eviction})
 			return nil, err
 		}
+		t.noteKin(&c.peer)
 		ch := t.channel(channelKey{c.peer.From, c.peer.Class})
 		if ch == nil {
 			return nil, net.ErrClosed

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -27,6 +28,9 @@ const (
 var errStranger = errors.New("the cluster's files have no node at the same address, so one is taken for a copy's: " +
 	"to change every address of a running cluster, leave one node's for a second round")
 
+var errUnchecked = errors.New("this process's topology.toml lacks that address, and v0.6.0 cannot tell its own cluster from a copy: " +
+	"upgrade that node, or give this process the latest topology.toml")
+
 // A landmark is the hash of a node's id and address.
 type landmark uint64
 
@@ -35,6 +39,8 @@ type landmark uint64
 type landmarks struct {
 	mu  sync.Mutex
 	all []landmark
+	// unchecked says that the process's own cluster has a node of a release which makes no such check.
+	unchecked atomic.Bool
 }
 
 func (l *landmarks) init(filed map[topology.NodeID]string) {
@@ -69,9 +75,17 @@ func (t *Transport) showKinship(h *hello, address string) {
 	if t.founding() == 0 { // it has yet to ask for one
 		h.Settings = append(slices.Clip(t.options.Settings), t.options.Kinship)
 	}
-	// An earlier release makes no check. It need be reached only as a node that was added after the file was written.
-	if known {
+	// An earlier release makes no check. It is called only as a node that was added after the file was written,
+	// and only by a cluster that runs such a release too, whose nodes would call it anyway.
+	if known || !t.landmarks.unchecked.Load() {
 		h.Needs = max(h.Needs, landmarksSince)
+	}
+}
+
+// noteKin is for a peer that has called this process, or taken its call.
+func (t *Transport) noteKin(peer *hello) {
+	if peer.Reads < landmarksSince && peer.From < FirstGatewayID {
+		t.landmarks.unchecked.Store(true)
 	}
 }
 

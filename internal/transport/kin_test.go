@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
-	"github.com/homestead-db/homestead/internal/lab/knownbug"
 )
 
 type file = map[topology.NodeID]string
@@ -75,6 +74,7 @@ func TestAFileOfAnySizeFitsInAHello(t *testing.T) {
 
 func TestAnEarlierReleaseIsCalledElsewhereOnlyAsAnAddedNode(t *testing.T) {
 	node := (&testNetwork{t: t}).claim(1, 10, withFile(file{2: "there:1", 3: "spare:1", 4: ""}))
+	node.hearEarlierRelease(t, 2)
 	for id, refused := range map[topology.NodeID]bool{2: false, 3: true, 4: true, 5: false} {
 		h := node.greeting(id)
 		if node.showKinship(&h, "there:1"); h.Needs >= landmarksSince != refused {
@@ -86,11 +86,26 @@ func TestAnEarlierReleaseIsCalledElsewhereOnlyAsAnAddedNode(t *testing.T) {
 // A copy's file is from before the node was added, and v0.6.0 would take the call.
 func TestACopyCallsNoAddedNodeOfAnEarlierRelease(t *testing.T) {
 	node := (&testNetwork{t: t}).claim(1, 10, withFile(file{1: "spare:1"}))
+	node.hearEarlierRelease(t, FirstGatewayID)
 	h := node.greeting(2)
-	node.showKinship(&h, "real:2")
-	knownbug.Expect(t, "restored-copy-joins-its-original", func(t testing.TB) {
-		if h.Needs < landmarksSince {
-			t.Error("only the token key keeps the copy from the real cluster")
-		}
-	})
+	if node.showKinship(&h, "real:2"); h.Needs < landmarksSince {
+		t.Error("only the token key keeps the copy from the real cluster")
+	}
+}
+
+// hearEarlierRelease has a process of v0.6.0 connect.
+func (t *Transport) hearEarlierRelease(test *testing.T, from topology.NodeID) {
+	raw, err := t.connect(t.options.Listener.Addr().String())
+	if err != nil {
+		test.Fatal(err)
+	}
+	defer func() { _ = raw.Close() }()
+	h := t.greeting(t.options.Self)
+	h.From, h.Reads, h.Identity = from, landmarksSince-1, Identity{}
+	if err := writeHello(raw, h); err != nil {
+		test.Fatal(err)
+	}
+	if answer, err := readHello(raw); err != nil || answer.Refusal != "" {
+		test.Fatal(err, answer.Refusal)
+	}
 }
