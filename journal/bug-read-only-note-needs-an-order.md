@@ -1,11 +1,21 @@
-# A boot with a read-only note needs an order
+# A read-only note needed an order, or let snapshots pass
 
-**Open. Found by** a model, testing the machines' notes. After a power cut, the machines of two regions booted with the disks under their notes read-only. Their folders were sound. The shards waited for `declare-lost`, even once those disks were writable, and status never named the note.
+**Found by** a model, testing the machines' notes. After a power cut, the machines of two regions booted with the disks under their notes read-only. Their folders were sound. The shards waited for `declare-lost`, even once those disks were writable.
 
-**Cause.** A note that cannot be written [vouches for no folder](bug-snapshots-from-the-latest-run.md) after a reboot.
+**Cause.** A node went on acknowledging writes while its note could not be saved. So such a note could [vouch for no folder](bug-snapshots-from-the-latest-run.md) after a reboot. Yet if it was mended before the start, it vouched for any snapshot since the failure, and old data was served.
 
-**Why it stays.** Take a second run, in which those disks became read-only before the power cut. The nodes confirmed more writes, and then started on snapshots from the moment of the last note. All disks are the same in both runs, and mending the notes adds no knowledge. So to forgive the folders, or to have the nodes wait for their notes and then go on, serves old data in the second. The other way out is to acknowledge nothing while the note fails, which would stop every node that has no writable cache.
+**Fix.** Once a note exists, a save that fails waits until it succeeds, and so does the sync that it belongs to (`marks/rosterfile.go`). A note is then never behind an acknowledgement, and is believed whether or not it can be written.
 
-**What changed.** Status names the note during the wait. The order loses nothing if the folders are the latest.
+This was first rejected, as it "would stop every node that has no writable cache". It need not. A node that has never saved a note has none that could vouch for it, so it goes on, and its folder counts only until a reboot.
 
-**Tests.** `TestAWaitForFoldersNamesANoteThatCannotBeWritten`. `folders/boot_with_a_read_only_note_is_never_forgiven.py` is expected to fail.
+Three smaller faults went with it:
+
+- A note that met a quota was not written in place, as it is on a full disk.
+- v0.7.0's note grows as it is converted. On a full disk that could overwrite entries and then fail, so it now begins at the end.
+- Status did not name a note whose disk was frozen.
+
+Those three come from reading, and have no test.
+
+**Cost.** A node whose note becomes read-only steps aside, as for a frozen disk, where it used to serve. If that happens on all machines, the cluster stops until the notes are writable. Status says so, and no restart or order is needed.
+
+**Tests.** `TestAFolderNeverGetsAheadOfARosterThatVouchesForIt`, `TestARosterThatTakesNoContentHoldsUpWrites`, and in `folders/`: `boot_with_a_read_only_note_is_never_forgiven.py` and `read_only_note_lets_snapshots_pass.py`.

@@ -22,9 +22,9 @@ The machine's roster also has the end of each replica's log. It is saved after e
 | The same, with the sync's records in the roster | It would settle that, but writes all data twice, and leaves it where no erasure looks. |
 | Ask the peers | In this fault, all who knew of the write are among those that went back. |
 
-A roster that cannot be saved shows nothing of later snapshots. So after a reboot, a folder does not count if its roster is still unwritable. A roster also begins to save as soon as it can, and status warns until then.
+A roster that cannot be saved shows nothing of later snapshots. So the node [acknowledges nothing until it can be](bug-read-only-note-needs-an-order.md).
 
-A model that tested this found that a full disk passed the test of the cache, which wrote an empty file. A start now saves the roster itself. It is overwritten in place, so a full disk neither hides a snapshot nor costs an order. The tests are `TestARosterThatTakesNoContentVouchesForNothing`, `folders/full_cache_lets_snapshots_pass.py` and `folders/read_only_cache_makes_a_power_cut_need_an_order.py`.
+A model that tested this found that a full disk passed the test of the cache, which wrote an empty file. A start now saves the roster itself. It is overwritten in place, so a full disk neither hides a snapshot nor costs an order. The tests are `TestARosterThatTakesNoContentHoldsUpWrites`, `folders/full_cache_lets_snapshots_pass.py` and `folders/read_only_cache_makes_a_power_cut_need_an_order.py`.
 
 ## Cost
 
@@ -41,8 +41,6 @@ So the host's noise hid most of it. Snapshots of running nodes that are put back
 
 A snapshot that is put back with the machine's note still passes, and so can hide two missing folders. Take two runs. In one, the power fails at the moment of the snapshots, and one disk in each of two regions dies. In the other, the four go on to confirm writes, and then two machines are put back whole, and two lack their folders. Every bit that the nodes can read is the same. The first run must need no operator, so nothing can wait in the second.
 
-So does one from while the roster could not be saved, if the cache is mended between the power cut and the next start. Status warns during that time.
-
 ## Tests
 
-`TestASnapshotFromTheLatestRunDoesNotPassForTheLatest`, `TestASnapshotFromJustBeforeTheLastWriteDoesNotPass`, `TestARosterHasAllThatWasSyncedAndNoMore`, `TestAFolderThatServedUnnotedIsAheadOfTheRoster`, and in `folders/`: `two_snapshots_hide_missing_folders.py` and `snapshot_from_the_last_moment_passes.py`. `TestTwoSnapshotsWithTheirNotesHideNoMissingFolders` is expected to fail.
+`TestASnapshotFromTheLatestRunDoesNotPassForTheLatest`, `TestASnapshotFromJustBeforeTheLastWriteDoesNotPass`, `TestARosterHasAllThatWasSyncedAndNoMore`, `TestAFolderNeverGetsAheadOfARosterThatVouchesForIt`, and in `folders/`: `two_snapshots_hide_missing_folders.py` and `snapshot_from_the_last_moment_passes.py`. `TestTwoSnapshotsWithTheirNotesHideNoMissingFolders` is expected to fail.

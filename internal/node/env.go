@@ -7,6 +7,7 @@ import (
 
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/host"
+	"github.com/homestead-db/homestead/internal/storage/headroom"
 	"github.com/homestead-db/homestead/internal/transport"
 )
 
@@ -46,7 +47,13 @@ func (w world) Post(f func()) { w.loop.post(host.Task(f)) }
 // Fail exits at once. A node that cannot trust its disk or its state must not
 // answer or vote again, not even to shut down.
 func (w world) Fail(err error) {
-	w.logger.Error("stopping: this node cannot go on safely, and the others will serve without it", "error", err)
+	status := 0
+	if headroom.NoRoom(err) && w.dismissal() != nil {
+		w.logger.Warn("stopping without waiting for room on the disk", "error", err)
+	} else {
+		w.logger.Error("stopping: this node cannot go on safely, and the others will serve without it", "error", err)
+		status = 1
+	}
 	w.lines.Flush()
-	os.Exit(1)
+	os.Exit(status)
 }

@@ -77,8 +77,8 @@ func (n *node) openStore(ctx context.Context) (err error) {
 func (n *node) locateFolder(identity string) error {
 	dir := n.config.Dir
 	unnoted := func(err error) {
-		n.logger.Warn("cannot note on the machine which folder the node serves from, so after a reboot the folder may not count, "+
-			"and a restart of two regions at once then needs an order: set XDG_CACHE_HOME to a folder outside `dir` that the node can write", "error", err)
+		n.logger.Warn("cannot note on the machine which folder the node serves from, so it takes no writes if it has an earlier note, "+
+			"and otherwise the folder will not count after a reboot: set XDG_CACHE_HOME to a folder outside `dir` that the node can write", "error", err)
 	}
 	// A roster that cannot be kept is as good as any while the marks last, so it is named after those.
 	roster, err := marks.OpenRoster(dir, identity, n.marks.Instance, unnoted)

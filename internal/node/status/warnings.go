@@ -63,7 +63,7 @@ func (c Cluster) overloads() (lines []string) {
 
 func (a *adviser) heedWarnings() {
 	a.about(a.namesOf(func(n NodeHealth) bool { return n.Unnoted }), // which may be an outage's cause
-		"Let %s write to the cache in $XDG_CACHE_HOME, which is full or read-only. A folder that starts without that after a reboot counts as missing, even if it is the latest")
+		"Let %s write to the cache in $XDG_CACHE_HOME, which is full, read-only or frozen. A node takes no writes until it can update its note there. If it has none, its folder counts as missing after a reboot")
 	if slices.ContainsFunc(a.steps, func(s *step) bool { return s.risk > safe }) {
 		return // an outage needs the whole screen
 	}

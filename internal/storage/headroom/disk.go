@@ -134,19 +134,20 @@ func (d *Disk) TakeBallast() bool {
 // GiveUp makes writes that find no room fail, for a node that is stopping.
 func (d *Disk) GiveUp() { d.giveUp.Do(func() { close(d.gaveUp) }) }
 
-func noRoom(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
+// NoRoom reports whether a write has failed for a full disk, or for a quota.
+func NoRoom(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
 
 // persist repeats an operation for as long as it finds no room.
 func (d *Disk) persist(try func() error) error {
 	err := try()
-	if !noRoom(err) {
+	if !NoRoom(err) {
 		return err
 	}
 	if d.waiting.Add(1) == 1 {
 		d.onWait(err)
 	}
 	defer d.waiting.Add(-1)
-	for ; noRoom(err); err = try() {
+	for ; NoRoom(err); err = try() {
 		select {
 		case <-d.gaveUp:
 			return err

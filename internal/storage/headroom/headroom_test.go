@@ -108,7 +108,7 @@ func TestAWriteWaitsForRoom(t *testing.T) {
 			_, err := file.Write([]byte(text))
 			ended <- err
 		}()
-		if cause := <-waits; !noRoom(cause) || disk.Level() != Exhausted {
+		if cause := <-waits; !NoRoom(cause) || disk.Level() != Exhausted {
 			t.Errorf("the level is %d while a write waits on %v", disk.Level(), cause)
 		}
 	}

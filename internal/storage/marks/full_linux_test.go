@@ -9,7 +9,7 @@ import (
 )
 
 // A full disk still takes empty files, as a process does under this limit.
-func TestARosterThatTakesNoContentVouchesForNothing(t *testing.T) {
+func TestARosterThatTakesNoContentHoldsUpWrites(t *testing.T) {
 	if os.Getenv("HOMESTEAD_TEST_LIMITED") == "" { // as the limit would also fail the writes of go test
 		child := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
 		child.Env = append(os.Environ(), "HOMESTEAD_TEST_LIMITED=1")
@@ -34,10 +34,6 @@ func TestARosterThatTakesNoContentVouchesForNothing(t *testing.T) {
 	}
 	unlimited := syscall.Setrlimit(syscall.RLIMIT_FSIZE, &syscall.Rlimit{Max: limit.Max})
 	table = boot()
-	if err := errors.Join(unlimited, syscall.Setrlimit(syscall.RLIMIT_FSIZE, &limit), table.Close()); err != nil {
-		t.Fatal(err)
-	}
-	if !table.Supersedes(0, inShift(5)) {
-		t.Error("a snapshot of any age would pass")
-	}
+	defer func() { _ = table.Close() }()
+	expectWait(t, table, 6, func() error { return errors.Join(unlimited, syscall.Setrlimit(syscall.RLIMIT_FSIZE, &limit)) })
 }

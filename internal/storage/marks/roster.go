@@ -27,8 +27,6 @@ type Roster struct {
 	ID   uint64
 	now  func() time.Time
 	file *rosterFile // nil if the roster is only in memory
-	// stuck says that it could not be saved as it was opened, and so may lack any amount of progress.
-	stuck bool
 
 	mu      sync.Mutex
 	entries []entry
@@ -79,11 +77,8 @@ func (t *Table) LastShift(shard topology.Shard) provenance.StartNumber {
 }
 
 // Supersedes reports whether a replica may have got further on the machine than some folder has.
-// After a reboot, a roster that cannot be saved rules that out for none.
 func (t *Table) Supersedes(shard topology.Shard, own provenance.Progress) bool {
-	last := t.entry(shard).progress
-	_, marked := t.Load(shard)
-	return own.Before(last) || last.Shift != 0 && t.roster.stuck && !marked
+	return own.Before(t.entry(shard).progress)
 }
 
 // LastTerm returns the highest that was noted for a shard, or zero.
@@ -117,7 +112,7 @@ func (t *Table) TakeProgress() (save func()) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	taken := r.unsynced
-	if len(taken) == 0 {
+	if len(taken) == 0 && !t.Unnoted() { // as the folder may have been ahead since the start
 		return nil
 	}
 	r.unsynced = make([]entry, 0, len(taken))

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/homestead-db/homestead/internal/base/logpos"
 	"github.com/homestead-db/homestead/internal/base/topology"
@@ -99,49 +100,68 @@ func TestARosterHasAllThatWasSyncedAndNoMore(t *testing.T) {
 	}
 }
 
-func TestAFolderThatServedUnnotedIsAheadOfTheRoster(t *testing.T) {
+// expectWait notes a shift while the roster cannot be saved. That must end with the mend, and no sooner.
+func expectWait(t *testing.T, table *Table, shift provenance.StartNumber, mend func() error) {
+	t.Helper()
+	saved := make(chan struct{})
+	go func() {
+		table.note(0, inShift(shift), 0)
+		close(saved)
+	}()
+	early := false
+	select {
+	case <-saved:
+		early = true
+	case <-time.After(200 * time.Millisecond):
+	}
+	warns := table.Unnoted()
+	if err := mend(); err != nil {
+		t.Fatal(err)
+	}
+	if <-saved; early || !warns {
+		t.Errorf("a write is acknowledged without a note: %t, and status warns: %t", early, warns)
+	}
+}
+
+func TestAFolderNeverGetsAheadOfARosterThatVouchesForIt(t *testing.T) {
 	folder, home := t.TempDir(), t.TempDir()
-	serve := func(home string, own provenance.StartNumber) (last, next provenance.StartNumber, err error) {
+	boot := func(home string) *Table {
 		t.Setenv("HOME", home)
 		t.Setenv("XDG_CACHE_HOME", home)
-		roster, err := OpenRoster(folder, "node", 1, func(err error) { t.Error(err) })
+		roster, _ := OpenRoster(folder, "node", 1, func(err error) { t.Error(err) })
 		table := Private(1)
-		defer func() { _ = table.Close() }()
 		table.SetRoster(roster)
-		if last, next = table.LastShift(0), table.NextShift(0, own); next != 0 {
-			table.note(0, inShift(next), 0)
-		}
-		return last, next, err
+		return table
 	}
-	if _, shift, err := serve("", 0); err == nil || shift == 0 {
-		t.Errorf("without a cache, a new folder takes shift %d: %v", shift, err)
+	for _, home := range []string{"", filepath.Join(folder, "home"), home} { // of which only the last takes a note
+		table := boot(home)
+		if table.NextShift(0, 0) == 0 {
+			t.Errorf("with the cache %q, a new folder takes no shift", home)
+		}
+		table.note(0, inShift(1<<60), 0)
+		_ = table.Close()
 	}
 
 	// Permissions do not stop root, so a link takes the cache into the folder, where it may not be written either.
-	_, noted, err := serve(home, 1<<60)
 	cache, _ := notesFolder()
 	inner := filepath.Join(folder, "cache")
-	if err := errors.Join(err, os.Rename(cache, inner), os.Symlink(inner, cache)); err != nil {
+	if err := errors.Join(os.Rename(cache, inner), os.Symlink(inner, cache)); err != nil {
 		t.Fatal(err)
 	}
-	for range 2 {
-		if last, shift, err := serve(home, 0); err == nil || last != noted || shift <= noted {
-			t.Errorf("after shift %d, the last is %d, and a new folder takes %d: %v", noted, last, shift, err)
+	for _, mend := range []func(*Table) error{
+		func(table *Table) error { table.GiveUp(); return nil },
+		func(*Table) error { return errors.Join(os.Remove(cache), os.RemoveAll(inner)) },
+	} {
+		table := boot(home)
+		if table.Supersedes(0, inShift(1<<60)) || !table.Supersedes(0, inShift(1<<60-1)) || table.NextShift(0, 0) <= 1<<60 {
+			t.Errorf("a roster that cannot be saved misjudges folders by %+v", table.entry(0))
 		}
+		expectWait(t, table, 1<<61, func() error { return mend(table) })
+		_ = table.Close()
 	}
-
-	// Any snapshot since is ahead of such a roster too, so only a mark can speak for the folder.
-	roster, _ := OpenRoster(folder, "node", 1, func(err error) { t.Error(err) })
-	table := Private(1)
-	defer func() { _ = table.Close() }()
-	if table.SetRoster(roster); !table.Supersedes(0, inShift(noted+1)) {
-		t.Error("after a reboot, a roster that cannot be saved lets a folder pass")
-	}
-	if !table.Unnoted() {
-		t.Error("status would not warn of it")
-	}
-	if table.Store(0, provenance.AckWatermark{Trust: provenance.Unbroken}); table.Supersedes(0, inShift(noted+1)) {
-		t.Error("it blames a folder although the machine has not rebooted")
+	table := boot(home)
+	if _ = table.Close(); table.LastShift(0) != 1<<61 {
+		t.Errorf("the mended roster has %+v", table.entry(0))
 	}
 }
 

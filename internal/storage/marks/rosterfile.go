@@ -1,6 +1,7 @@
 package marks
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -8,8 +9,9 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
+
+	"github.com/homestead-db/homestead/internal/storage/headroom"
 )
 
 // A roster's file is text, in records of one length: first its id, and then each entry. Records keep their places and
@@ -21,26 +23,34 @@ const (
 	recordBytes = 128
 	// mendInterval is how often the file is tried, even on an idle node.
 	mendInterval = time.Second
+	pageBytes    = 4 << 10
 )
 
 // A rosterFile is overwritten in place, which costs one sync, and on most file systems no room. It may be nil.
+//
+// Once it has the roster's id, it vouches after a reboot for any folder that is not behind it. So from then on,
+// a save that fails waits until it succeeds.
 type rosterFile struct {
 	folder, path string
 	// failed is told the first of a series of failures, and failing is about the last attempt.
 	failed  func(error)
 	failing atomic.Bool
-	stop    context.CancelFunc
-	mender  sync.WaitGroup
+	// writingSince is when the write that is under way began, or nil.
+	writingSince atomic.Pointer[time.Time]
+	stop         context.CancelFunc
+	stopped      <-chan struct{}
+	mender       sync.WaitGroup
 
 	mu       sync.Mutex
 	content  []byte
 	from, to int // what is unsaved of it
+	vouches  bool
 }
 
 // OpenRoster returns that of the node with some identity, for whatever is mounted as some folder. It is in the user's
 // cache. If there is none yet, it gets the given id.
 //
-// With an error it returns one that is not saved until it can be. Folders must still take shifts, or an earlier roster would count against them.
+// With an error it returns one that is saved as soon as it can be. Folders must still take shifts, or an earlier roster would count against them.
 func OpenRoster(folder, identity string, id uint64, failed func(error)) (*Roster, error) {
 	r := NewRoster(time.Now)
 	r.ID = id
@@ -52,14 +62,15 @@ func OpenRoster(folder, identity string, id uint64, failed func(error)) (*Roster
 	r.parse(string(saved))
 	f := &rosterFile{folder: folder, path: path, failed: failed, content: blankRecord()}
 	copy(f.content, fmt.Sprintf(idLayout, r.ID))
+	f.vouches = f.hasID(saved)
 	for place, e := range r.entries {
 		f.put(e, place)
 	}
 	err = f.rewrite() // before any folder notes the id, and as nothing else shows that it can be saved
-	r.file, r.stuck = f, err != nil
-	f.failing.Store(r.stuck)
+	f.failing.Store(err != nil)
 	var running context.Context
 	running, f.stop = context.WithCancel(context.Background())
+	r.file, f.stopped = f, running.Done()
 	f.mender.Go(func() { f.keepMending(running) })
 	return r, err
 }
@@ -94,17 +105,31 @@ func (f *rosterFile) put(e entry, place int) {
 	f.from, f.to = min(f.from, at), max(f.to, at+recordBytes)
 }
 
-// save makes all records durable, unless the file is failing.
+func (f *rosterFile) hasID(saved []byte) bool {
+	return bytes.HasPrefix(saved, f.content[:bytes.IndexByte(f.content, '\n')+1])
+}
+
+// save returns once no earlier records can vouch for a folder, or the file has been stopped.
 func (f *rosterFile) save() {
-	if f == nil {
-		return
+	for f != nil && !f.trySave() {
+		select {
+		case <-f.stopped:
+			return
+		case <-time.After(mendInterval / 10):
+		}
 	}
+}
+
+func (f *rosterFile) trySave() bool {
+	f.writingSince.Store(new(time.Now()))
+	defer f.writingSince.Store(nil)
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if !f.failing.Load() && f.from < f.to && f.overwrite(f.content[f.from:f.to], f.from) != nil {
 		f.mend()
 	}
 	f.from, f.to = len(f.content), 0
+	return !f.failing.Load() || !f.vouches
 }
 
 func (f *rosterFile) overwrite(records []byte, at int) error {
@@ -121,10 +146,24 @@ func (f *rosterFile) rewrite() error {
 	if err == nil {
 		err = writeNote(f.path, f.content)
 	}
-	if errors.Is(err, syscall.ENOSPC) && f.overwrite(f.content, 0) == nil {
-		return nil
+	if headroom.NoRoom(err) && f.rewriteInPlace() == nil {
+		err = nil
+	}
+	if !f.vouches { // and even an attempt that has failed may have left the id
+		saved, _ := os.ReadFile(f.path)
+		f.vouches = err == nil || f.hasID(saved)
 	}
 	return err
+}
+
+// rewriteInPlace begins at the end. v0.7.0's entries are shorter, so none is lost if the file cannot grow.
+func (f *rosterFile) rewriteInPlace() error {
+	for at := (len(f.content) - 1) / pageBytes * pageBytes; at >= 0; at -= pageBytes {
+		if err := f.overwrite(f.content[at:min(at+pageBytes, len(f.content))], at); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (f *rosterFile) mend() {
@@ -150,9 +189,20 @@ func (f *rosterFile) keepMending(ctx context.Context) {
 	}
 }
 
-// Unnoted reports that the roster cannot be saved just now. Any goroutine may call it.
+// Unnoted reports that the roster cannot be saved just now, or that its disk hangs. Any goroutine may call it.
 func (t *Table) Unnoted() bool {
-	return t.roster != nil && t.roster.file != nil && t.roster.file.failing.Load()
+	if t.roster == nil || t.roster.file == nil {
+		return false
+	}
+	since := t.roster.file.writingSince.Load()
+	return t.roster.file.failing.Load() || since != nil && time.Since(*since) > mendInterval
+}
+
+// GiveUp lets a save return although it has failed. It is for a node that will acknowledge nothing more.
+func (t *Table) GiveUp() {
+	if t.roster != nil && t.roster.file != nil {
+		t.roster.file.stop()
+	}
 }
 
 func (r *Roster) close() {
