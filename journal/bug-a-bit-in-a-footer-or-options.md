@@ -18,4 +18,4 @@ A table of format 4 can hold both banks, and Pebble opens it in order to erase o
 
 **Tests.** `TestADamagedTableOfFormat4FailsNoCheckpoint`, `TestEveryKeyOfATableThatHasChangedIsRightOrDamaged`, and `storage/one_bit_in_an_inherited_table_ends_the_node.py`.
 
-**Left.** An index that decays after the process has opened its table still stops the node once. Pebble keeps the file open, and has no call to drop it. `TestATableOfFormat4ThatDecaysWhileOpenFailsNoCheckpoint` is expected to fail.
+An index that decayed after the process had opened its table still stopped the node, as Pebble keeps the file open, and has no call to drop it. So what the first read took of such a table now stays in memory, and Pebble is given that. It costs the size of the index until the next start. The scrub reads the file itself, and so still finds the damage. The test is `TestATableOfFormat4ThatDecaysWhileOpenFailsNoCheckpoint`.

@@ -14,8 +14,6 @@
 
 **Cost.** A second table for a checkpoint while a copy is staged. A conversion needs room for the old tables that reach into a shard too.
 
-**Left.** A table of format 4 whose index decays [while it is open](bug-a-bit-in-a-footer-or-options.md#a-table-that-could-not-be-cut) still stops the node once, as it is cut, and its folder is set aside.
-
 **Tests.** `TestASpoiledFileGivesTheRightDataOrDamage`, `TestNoMergeMakesATableOfBothBanks`, `TestDamageIsRememberedUntilItIsGone`, `TestAPassingErrorOfTheDiskCostsAConversionNothing`.
 
 **What failed.** Range deletions alone never get rid of a damaged table, as no merge can read it. A Pebble for each bank would do, but a commit would no longer be one write, and every reader would have to hold its Pebble open. At first, a merge's late report of a table that was already dropped counted against the fresh copy.

@@ -49,6 +49,32 @@ type resized struct {
 
 func (r resized) Size() int64 { return r.size }
 
+// An outline has what probe has read of a table that may yet be cut. It stays in memory, as
+// Pebble keeps the file open, and so cannot be given a husk if that decays.
+type outline map[extent][]byte
+
+type extent struct {
+	offset int64
+	length int
+}
+
+type outlinedFile struct {
+	vfs.File
+	outline outline
+	learns  bool
+}
+
+func (f outlinedFile) ReadAt(p []byte, offset int64) (int, error) {
+	if kept, found := f.outline[extent{offset, len(p)}]; found {
+		return copy(p, kept), nil
+	}
+	n, err := f.File.ReadAt(p, offset)
+	if f.learns && n == len(p) {
+		f.outline[extent{offset, n}] = bytes.Clone(p)
+	}
+	return n, err
+}
+
 // probe reads what Pebble needs of a table in order to cut it.
 func probe(file vfs.File, options sstable.ReaderOptions) error {
 	readable, err := sstable.NewSimpleReadable(borrowed{file})

@@ -54,8 +54,9 @@ type knownTable struct {
 	sums []uint64 // that it has yet to be compared with
 
 	// An inherited one is judged as Pebble first opens it to write, and that holds for the process: see husk.go.
-	judge  *sync.Once
-	damage error
+	judge   *sync.Once
+	damage  error
+	outline outline // nil unless it has both banks
 }
 
 // tableName pads a long number too, so that names still begin with zeros and sort by age, as Pebble's do.
@@ -85,6 +86,9 @@ func (known knownTables) learn(db *pebble.DB) error {
 			t := &knownTable{size: -1, inherited: table.BackingSSTNum < leastSkip}
 			if !table.Virtual {
 				t.size = int64(table.Size)
+			}
+			if bankBetween(table.Smallest.UserKey, table.Largest.UserKey) == EitherBank {
+				t.outline = outline{}
 			}
 			known[tableName(uint64(table.BackingSSTNum))] = t
 		}

@@ -28,18 +28,22 @@ func (fs *tableFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error
 		return nil, markUnreadable(err)
 	}
 	if t := fs.known[fs.PathBase(name)]; t != nil && t.judge != nil {
-		if t.judge.Do(func() { t.damage = fs.examine(file, name) }); t.damage != nil {
+		if t.judge.Do(func() { t.damage = fs.examine(file, name, t) }); t.damage != nil {
 			return newHusk(file, fs.options.MakeWriterOptions(0, checkpointFormat), t.damage)
 		}
+		if file, err = fs.check(file, name); err != nil {
+			return nil, err
+		}
+		return outlinedFile{File: file, outline: t.outline}, nil
 	}
 	return fs.check(file, name)
 }
 
 // examine returns any damage that keeps a table from being used at all.
-func (fs *tableFS) examine(file vfs.File, name string) error {
+func (fs *tableFS) examine(file vfs.File, name string, t *knownTable) error {
 	checked, err := fs.check(borrowed{file}, name)
 	if err == nil {
-		err = probe(checked, fs.options.MakeReaderOptions())
+		err = probe(outlinedFile{checked, t.outline, t.outline != nil}, fs.options.MakeReaderOptions())
 	}
 	if pebble.IsCorruptionError(err) {
 		return err

@@ -27,11 +27,9 @@ func TestATableOfFormat4ThatDecaysWhileOpenFailsNoCheckpoint(t *testing.T) {
 		failed = cmp.Or(failed, switchToFresh.take(sh, want).Freeze([]byte("meta")).Write())
 		check(sh.store.Close())
 	}
-	knownbug.Expect(t, "a-bit-in-a-footer-or-options", func(t testing.TB) {
-		if failed != nil {
-			t.Fatal(failed)
-		}
-	})
+	if failed != nil {
+		t.Fatal(failed)
+	}
 }
 
 func TestADamagedIndexCostsTheCopyThatIsSetAsideNoKeys(t *testing.T) {
