@@ -15,6 +15,20 @@ v0.6.0 noted no place. Its folders were judged by their files alone, which a clo
 | Ask the machine's roster | The machine that a clone's original was left on vouches for that original. |
 | Have the leader judge, as for copies | Format 5 has no field left to tell it, and a cell that has resumed has no founders to judge. |
 
-**What remains.** Until `finish-upgrade`, v0.6.0's rule holds. If every region returns to such folders, none knows that the format has risen. No later release can mend either. v0.6.0 wrote nothing, on any disk, when it went on with a clone. So the original is just a folder that meets the new release for the first time, as each does in an upgrade that must need no order. `TestClonesFromBeforeAnUpgradeDoNotCountWhileItIsUnfinished` is expected to fail.
-
 **Tests.** `TestClonesFromBeforeAnUpgradeDoNotCountOnceItIsFinished` and `TestAnUpgradeThatIsFinishedAtOnceNeedsNoOtherOrder`. Each of the three rules was taken out, and one of them then failed.
+
+## Before `finish-upgrade`
+
+v0.6.0 wrote nothing, on any disk, when it went on with a clone. So the original is just a folder that meets the new release for the first time. We took that for a proof that nothing could be done, as an upgrade must need no order. But only the manual's upgrade must, and that reboots no machine.
+
+**Fix.** A folder of v0.6.0 that has yet to note its place has forgotten, unless its marks vouch for it. That alone failed when the first machines had never rebooted: their cells resumed, were told of the later recovery, and recovered as if their folders were the latest. So it has also forgotten once its cell is in doubt.
+
+**Cost.** Two regions that reboot and are upgraded at the same time wait for `declare-lost`, as after a move. One region at a time needs nobody.
+
+**Tests.** `TestClonesFromBeforeAnUpgradeDoNotCountWhileItIsUnfinished`, which failed without either rule, and `TestAnUpgradeThatRebootsOneRegionAtATimeNeedsNoOrder`.
+
+## What remains
+
+Until `finish-upgrade`, two regions can still start on stale *copies* of v0.6.0's files on other machines, or on old folders of v0.5.0 or before. Each is bit for bit what a node starts on when a whole cluster is moved or upgraded by those releases' manuals. Applying the same rule to copies ended the loss, and failed `TestCopiesFromBeforeAnUpgradeCountOnlyUntilItIsFinished`: no saved cluster of v0.6.0 then opens without an order, which ends its sessions. `TestStaleCopiesFromBeforeAnUpgradeDoNotCountWhileItIsUnfinished` is expected to fail.
+
+Nor can any later release help if the machines that return still run v0.6.0, or if all regions return with their marks.

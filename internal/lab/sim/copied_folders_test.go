@@ -178,12 +178,28 @@ func TestCopiesFromBeforeAnUpgradeCountOnlyUntilItIsFinished(t *testing.T) {
 	}
 }
 
-// The clones were made under v0.6.0, and the nodes went on with them on other machines. The first machines may never have rebooted.
 func TestClonesFromBeforeAnUpgradeDoNotCountOnceItIsFinished(t *testing.T) {
 	t.Parallel()
+	returnToClones(t, 0, func(w *world) {
+		w.finishUpgrade()
+		w.until("the upgrade's end", func() bool { return w.coverage["the format has risen"] > 0 })
+	})
+}
+
+func TestClonesFromBeforeAnUpgradeDoNotCountWhileItIsUnfinished(t *testing.T) {
+	t.Parallel()
+	returnToClones(t, 1, func(*world) {})
+}
+
+// returnToClones has nodes of an earlier release go on with clones on other machines, and return after an upgrade.
+// The first machines may never have rebooted. Up to v0.5.0 the folders' imprint is zero.
+func returnToClones(t *testing.T, imprint uint64, meanwhile func(*world)) {
 	for seed, rebooted := range []bool{true, false, true, false} {
 		w := newWorld(newRandom(uint64(seed)), referenceLayout(), flaggedTrace())
 		w.outdated, w.watch.stopped = 5, true
+		for _, p := range w.nodes() {
+			p.folder.imprint = imprint
+		}
 		w.runRelease(true, w.nodes()...)
 		if err := w.attempt(func() {
 			m, partition, moved := w.unattendedMounts(), w.homed(usWest, "user"), slices.Concat(w.nodesIn(usWest), w.nodesIn(usEast))
@@ -197,8 +213,7 @@ func TestClonesFromBeforeAnUpgradeDoNotCountOnceItIsFinished(t *testing.T) {
 			m.clone(moved...)
 			m.settleOnOthers(moved...)
 			w.runRelease(false, w.nodes()...)
-			w.finishUpgrade()
-			w.until("the upgrade's end", func() bool { return w.coverage["the format has risen"] > 0 })
+			meanwhile(w)
 			m.settle()
 
 			_, restart := w.writeWithout((*world).reboot, partition)
@@ -215,6 +230,33 @@ func TestClonesFromBeforeAnUpgradeDoNotCountOnceItIsFinished(t *testing.T) {
 			w.expectNext(usWest, partition, 1)
 		}); err != nil {
 			t.Errorf("seed %d: %v", seed, err)
+		}
+	}
+}
+
+// A container takes its marks with it.
+func TestAnUpgradeThatRebootsOneRegionAtATimeNeedsNoOrder(t *testing.T) {
+	t.Parallel()
+	for i := range 4 {
+		w := newWorld(newRandom(uint64(i)), []layout{referenceLayout(), twoRegions()}[i/2], flaggedTrace())
+		w.outdated = 5
+		for _, p := range w.nodes() {
+			p.unplaced, p.folder.imprint = true, 1
+		}
+		if err := w.attempt(func() {
+			w.await(recoveryTime, w.unsettled)
+			m, user, writes := w.unattendedMounts(), w.homed(usWest, "user"), 0
+			for nodes := range slices.Chunk(w.nodes(), 1+i%2*2) {
+				w.expectNext(usWest, user, writes)
+				w.reboot(nodes...)
+				w.runRelease(false, nodes...)
+				m.settle()
+				writes++
+			}
+			w.reboot(w.nodes()...)()
+			w.expectNext(usWest, user, writes)
+		}); err != nil {
+			t.Errorf("case %d: %v", i, err)
 		}
 	}
 }

@@ -54,11 +54,11 @@ func TestEpochsFarAheadThatWereGivenUpOutrankNobody(t *testing.T) {
 	}
 }
 
-// expectNoFewer is for a user who has had so many writes confirmed.
-func (w *world) expectNoFewer(user string, writes int) {
+// expectNoFewer is for the user whose write was the last, and was confirmed.
+func (w *world) expectNoFewer(user string) {
 	w.run(8 * second)
 	read := w.wait(w.read(w.gateway(usEast), user, history.Session))
-	w.expect(read.Outcome == history.Refused || int(read.Position) >= writes, "old data was served")
+	w.expect(read.Outcome == history.Refused || read.ID == w.writes, "old data was served")
 }
 
 // No order is given, as the two regions forget those attempts on snapshots that pass for the latest.
@@ -98,26 +98,31 @@ func TestFoldersThatWereGivenUpServeNothingIfAllReturn(t *testing.T) {
 		old := s.giveUp(func(p *process) site { return s.onNewMachine(p.site()) })
 		s.receipts = nil
 		s.boot(old, s.nodes()...)
-		s.expectNoFewer(s.user, s.writes)
+		s.expectNoFewer(s.user)
 	})
 }
 
-func TestClonesFromBeforeAnUpgradeDoNotCountWhileItIsUnfinished(t *testing.T) {
+// The files were copied under v0.6.0, and put aside. Two regions start on them on other machines.
+func TestStaleCopiesFromBeforeAnUpgradeDoNotCountWhileItIsUnfinished(t *testing.T) {
 	t.Parallel()
 	w := newWorld(newRandom(0), referenceLayout(), flaggedTrace())
 	w.outdated = 5
-	w.runRelease(true, w.nodes()...)
+	for _, p := range w.nodes() {
+		p.unplaced, p.folder.imprint = true, 1
+	}
 	w.playBug(t, "clone-from-before-an-upgrade", "old data was served", func(w *world) {
 		m, user, moved := w.unattendedMounts(), w.homed(usWest, "user"), slices.Concat(w.nodesIn(usWest), w.nodesIn(usEast))
 		m.apart = true
 		m.clone(moved...)
-		m.settleOnOthers(moved...)
+		for _, p := range moved {
+			m.other[p].imprint = 3
+		}
 		w.runRelease(false, w.nodes()...)
 		m.settle()
 		_, restart := w.writeWithout((*world).reboot, user)
 		w.receipts = nil
 		all(m.swap(moved...), restart)()
-		w.expectNoFewer(user, 1)
+		w.expectNoFewer(user)
 	})
 }
 
