@@ -141,10 +141,24 @@ func (m *Member) mayResume() bool {
 	return m.self.ID == m.founder() && m.ID() == 0 && s.heard() && !s.finished[s.plurality()]
 }
 
-// unused reports whether every other node vouches that a founding has never served.
+// unused reports whether a founding can have lost no write. Every other node must be of it. A write is on
+// two nodes in each of two regions, and one that has run since the roll call still has all that it was given.
 func (m *Member) unused(id ID) bool {
-	s := m.survey
-	return !slices.ContainsFunc(m.nodes[1:], func(n topology.Node) bool { return !gone(n) && (s.witnesses[n.ID] != id || !s.unused[n.ID]) })
+	var once, twice topology.RegionSet // where nodes have restarted
+	for _, n := range m.nodes {
+		unused, answered := m.survey.unused[n.ID]
+		switch {
+		case gone(n):
+		case n.ID != m.self.ID && (!answered || m.survey.witnesses[n.ID] != id):
+			return false
+		case unused:
+		case once.Has(n.Region):
+			twice = twice.With(n.Region)
+		default:
+			once = once.With(n.Region)
+		}
+	}
+	return twice.Len() < 2
 }
 
 func (m *Member) conclude(id ID) {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -8,8 +9,8 @@ import (
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/core/founding"
+	"github.com/homestead-db/homestead/internal/core/host"
 	"github.com/homestead-db/homestead/internal/lab/history"
-	"github.com/homestead-db/homestead/internal/lab/knownbug"
 	"github.com/homestead-db/homestead/internal/node/status"
 )
 
@@ -416,29 +417,53 @@ func TestNoWriteIsTakenUntilTheFoundingIsFinished(t *testing.T) {
 	})
 }
 
-// The node that restarts can no longer say that it has served nothing.
+// A node that restarts can no longer say that it has lost nothing. Here that is a whole region, and one in each other.
 func TestARepeatedOrderFinishesAfterALostDiskAndARestart(t *testing.T) {
 	t.Parallel()
-	w := newWorld(newRandom(0), referenceLayout(), flaggedTrace())
-	w.unattended = true
-	var repeated *foundingOrder
-	if err := w.attempt(func() {
-		w.run(100 * millisecond)
+	playUnfounded(t, scriptSeeds, func(w *world) {
 		w.interruptFounding()
 		w.wipe(w.nodes()[0])
-		w.kill(w.nodesIn(euWest)[0])
+		w.kill(slices.Concat(w.nodesIn(euWest), w.nodesIn(usEast)[:1], w.nodesIn(euNorth)[:1])...)
 		w.endFaults()
 		w.run(3 * second)
-		repeated = w.mustFound(w.gateway(usEast))
-		w.run(5 * second)
-	}); err != nil {
-		t.Fatal(err)
-	}
-	knownbug.Expect(t, "founder-lost-its-disk", func(t testing.TB) {
-		if !repeated.fresh {
-			t.Fatal("the order did nothing, and status says:", w.unsettled())
-		}
+		w.expect(w.mustFound(w.gateway(usEast)).fresh, "the order did nothing")
+		w.expectNext(usWest, w.homed(usWest, "user"), 0)
 	})
+}
+
+// Only the nodes that later lack their folders have heard that the founding is finished.
+func TestNodesThatMissedTheFoundingsEndLetNoOrderStartAUsedShard(t *testing.T) {
+	t.Parallel()
+	for informedInEast := range 4 {
+		playUnfounded(t, 1, func(w *world) {
+			founder, partition, m := w.nodes()[0], w.homed(usWest, "user"), w.unattendedMounts()
+			informed := slices.Concat(w.nodesIn(usWest), w.nodesIn(usEast)[:informedInEast])
+			w.interruptFounding()
+			for _, p := range others(w.nodes(), informed...) {
+				p.ignores = func(e host.Event) bool {
+					message := reflect.ValueOf(e).FieldByName("message").Elem()
+					return message.IsValid() && message.Type() == reflect.TypeFor[*founding.Answer]()
+				}
+			}
+			w.endFaults()
+			w.run(second)
+			w.mustFound(founder)
+			w.run(3 * second)
+			holders := slices.Concat(w.in(usWest), w.nodesIn(usEast)[:2])
+			heal := w.cut(holders, bothWays, others(w.nodes(), holders...))
+			w.expectNext(usWest, partition, 0)
+			all(m.swap(informed...), heal)()
+			w.run(5 * second)
+			w.expect(founder.folder.founding.Unfinished == (informedInEast < 2), "the founder has misjudged the founding")
+			w.outcome(w.found(founder))
+			for _, p := range w.nodes() {
+				p.ignores = nil
+			}
+			w.expectNoFewer(partition)
+			m.swap(informed...)()
+			w.expectNext(usWest, partition, 1)
+		})
+	}
 }
 
 // Its answer is cut off, so the gateway sends it on, to nodes that have meanwhile started without their volumes.
