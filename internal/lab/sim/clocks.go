@@ -216,10 +216,10 @@ func (t *timer) ask(via *process, kind call.Kind, once string, commands [][]stri
 	}
 }
 
-// firstDate is the true time since the Unix epoch as a world begins. Unless it is dated, that is too early
-// for generations to follow, which would hide faults in what keeps them in order without a clock.
+// firstDate is the true time since the Unix epoch as a world begins. If it is undated, that is too early
+// for generations to follow, so that it hides no faults in what keeps them in order without a clock.
 func (w *world) firstDate() time.Duration {
-	if w.dated {
+	if !w.undated {
 		return 1_800_000_000 * second
 	}
 	return 1_200_000_000 * second

@@ -86,6 +86,41 @@ func TestTwoRegionsThatMovedTogetherServeNothingOldOnTheirReturn(t *testing.T) {
 	})
 }
 
+// One node of each region never stops. It is cut off and declared lost, while the other two serve on other machines.
+func TestANodeThatKeptRunningEndorsesNoneThatReturn(t *testing.T) {
+	t.Parallel()
+	playUnwatched(t, referenceLayout(), func(w *world) {
+		partition, m, first := w.homed(usWest, "user"), w.unattendedMounts(), map[*process]*marks.Table{}
+		west, east := w.nodesIn(usWest), w.nodesIn(usEast)
+		moved, stayed := slices.Concat(west[:2], east[:2]), []*process{west[2], east[2]}
+		for _, p := range moved {
+			first[p] = p.marks
+		}
+		rejoin := w.cut(stayed, bothWays, others(w.processes, stayed...))
+		m.apart = true
+		m.clone(moved...)
+		m.swap(moved...)()
+		for range 20 {
+			w.run(second)
+			for _, p := range slices.Concat(west, east) {
+				w.command(p.node.Region, call.Request{Kind: call.DeclareNodeLost, Node: p.node.ID})
+			}
+		}
+		w.expectNext(usWest, partition, 0)
+		w.run(3 * second)
+
+		side := slices.Concat(w.in(usWest), w.in(usEast))
+		w.cut(side, bothWays, others(w.processes, side...))
+		restart := m.swap(moved...)
+		for _, p := range moved {
+			p.marks = first[p]
+		}
+		all(restart, rejoin)()
+		w.run(8 * second)
+		w.expectNothingOld(partition)
+	})
+}
+
 // East records west's recovery on the other machines, and leaves them before it has begun its own. So the third regions still heed it.
 func TestARegionThatReturnsFirstLearnsOfTheOthersMove(t *testing.T) {
 	t.Parallel()

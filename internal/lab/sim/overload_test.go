@@ -8,6 +8,7 @@ import (
 	"github.com/homestead-db/homestead/internal/base/timing"
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/call"
+	"github.com/homestead-db/homestead/internal/lab/knownbug"
 )
 
 // overload makes the turns of a region's nodes long, and keeps them busy with writes.
@@ -20,21 +21,43 @@ func (w *world) overload(region topology.Region) (relief func()) {
 	return all(reliefs...)
 }
 
+func (w *world) replaceOverloadedLeader() {
+	leader := w.leader(usEast)
+	defer w.overload(usEast)()
+	user := w.probe(w.gateway(usEast), w.homed(usEast, "user"), false)
+	w.run(2 * second)
+	const elected = "leading the cell"
+	restart, before, diedAt := w.kill(leader), w.coverage[elected], w.now
+	w.run(second)
+	w.expect(w.coverage[elected] > before && w.leader(usEast) != leader && w.leader(usEast).cells()[0].Announcement() != nil, "the cell has no leader")
+	w.run(2 * second)
+	w.stop(user)
+	w.expect(user.outage(diedAt) <= second, "writes failed for %v", user.outage(diedAt))
+	restart()
+}
+
 func TestOverloadedFollowersStillReplaceADeadLeader(t *testing.T) {
 	t.Parallel()
-	play(t, func(w *world) {
-		leader := w.leader(usEast)
-		defer w.overload(usEast)()
-		user := w.probe(w.gateway(usEast), w.homed(usEast, "user"), false)
-		w.run(2 * second)
-		const elected = "leading the cell"
-		restart, before, diedAt := w.kill(leader), w.coverage[elected], w.now
-		w.run(second)
-		w.expect(w.coverage[elected] > before && w.leader(usEast) != leader && w.leader(usEast).cells()[0].Announcement() != nil, "the cell has no leader")
-		w.run(2 * second)
-		w.stop(user)
-		w.expect(user.outage(diedAt) <= second, "writes failed for %v", user.outage(diedAt))
-		restart()
+	for seed := range uint64(scriptSeeds) {
+		w := newWorld(newRandom(seed), referenceLayout(), flaggedTrace())
+		w.undated = seed < 2
+		w.play(t, seed, (*world).replaceOverloadedLeader)
+	}
+}
+
+func TestOverloadedFollowersReplaceADeadLeaderWithinASecondInEverySeed(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "overloaded-failover-is-late", func(t testing.TB) {
+		for seed := range uint64(200) {
+			w := newWorld(newRandom(seed), referenceLayout(), flaggedTrace())
+			if err := w.attempt(func() {
+				w.await(recoveryTime, w.unsettled)
+				w.run(1500 * millisecond)
+				w.replaceOverloadedLeader()
+			}); err != nil {
+				t.Fatalf("seed %d: %v", seed, err)
+			}
+		}
 	})
 }
 

@@ -206,7 +206,6 @@ func playPast(t *testing.T, regions int, script func(s *past, west, east []*proc
 func playPastSeed(t *testing.T, l layout, seed uint64, script func(s *past)) {
 	t.Helper()
 	w := newWorld(newRandom(seed), l, flaggedTrace())
-	w.dated = true
 	w.play(t, seed, func(w *world) {
 		s := w.newPast()
 		script(s)
@@ -530,12 +529,18 @@ func (s *past) drawEpisode() {
 	fresh := func() func(*process) site { return pick(s.random, (*process).emptied, s.anew) }
 	copies := (*process).emptied
 	for range 1 + s.random.IntN(4) {
-		switch s.confirm(); s.random.IntN(3) {
+		switch s.confirm(); s.random.IntN(4) {
 		case 0:
 			s.moveOn(fresh(), pair(pick(s.random, 0, 0, 1, 2))...)
 		case 1:
 			s.run(s.between(0, second))
 			copies = s.snapshot()
+		case 2:
+			i := pick(s.random, 0, 0, 1, 2)
+			s.drawReadmission(fresh(), slices.Concat(west[i:], west[:i]), slices.Concat(east[i:], east[:i]))
+			s.endFaults()
+			s.await(recoveryTime, s.unplaced)
+			s.settle()
 		default:
 			pick(s.random, stops...)(s.world, pick(s.random, pair(0), s.nodes())...)()
 			s.settle()

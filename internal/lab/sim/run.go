@@ -63,7 +63,7 @@ func run(seed uint64, resizing bool, trace Trace) Result {
 	}
 
 	w := newWorld(random, l, trace)
-	w.dated = seed%2 == 1
+	w.undated = seed%2 == 0
 	w.batchesReads = seed%batchEvery == 0
 	if seed%bucketEvery == 0 {
 		w.bucket = new(buckettest.Memory)

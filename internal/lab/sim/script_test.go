@@ -54,7 +54,7 @@ func playOn(t *testing.T, l layout, seeds uint64, script func(w *world)) {
 func playSeed(t *testing.T, l layout, seed uint64, script func(w *world)) {
 	t.Helper()
 	w := newWorld(newRandom(seed), l, flaggedTrace())
-	w.dated = seed%scriptSeeds == scriptSeeds-1
+	w.undated = seed%scriptSeeds == 1
 	w.play(t, seed, script)
 }
 

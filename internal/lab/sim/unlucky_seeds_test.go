@@ -13,7 +13,6 @@ func seekBug(t *testing.T, bug string, l layout, complaint string, script func(w
 	var err error
 	for seed := uint64(0); seed < 150 && err == nil; seed++ {
 		w := newWorld(newRandom(seed), l, flaggedTrace())
-		w.dated = true
 		err = w.attempt(func() {
 			w.await(recoveryTime, w.unsettled)
 			w.run(1500 * millisecond)
