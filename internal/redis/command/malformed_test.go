@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/homestead-db/homestead/internal/redis/resp"
 	"github.com/homestead-db/homestead/internal/storage/store"
 )
 
@@ -48,7 +49,10 @@ func TestNoLoadedRecordEndsTheProcess(t *testing.T) {
 				}
 				h.words("HS.LOAD", "p", "1", "0", LoadPut, effects)
 				for text := range strings.SplitSeq(strings.ReplaceAll("dump K; copy K {p}c; memory usage K;"+use+"; rename K {p}r; del {p}r", "K", "{p}k"), ";") {
-					h.write(program(Single, text))
+					reply := h.write(program(Single, text))
+					if _, size, _ := resp.ParseReply(reply); size != len(reply) {
+						t.Errorf("with seed %d, %s gave %d bytes that are not one reply: %.40q", seed, text, len(reply), reply)
+					}
 				}
 				h.check("incr {p}other", ":1")
 			}

@@ -22,7 +22,7 @@ func (r *Runner) RunPlain(spec *Spec, args [][]byte, stored []byte, env *Env, re
 	r.env, r.command, r.out, r.outStart, r.resp3 = *env, spec, reply, len(reply), resp3
 	r.plainKey, r.plainRecord, r.env.Confined = args[1], stored, false // find allows only that key
 	r.env.Brevity, r.stepsLeft, r.replyLimit = Brief, Brief.steps, Brief.bytes
-	if err := spec.run(r, args); err != nil {
+	if err := r.handle(spec, args); err != nil {
 		r.out = resp.AppendError(r.out[:r.outStart], err.Error())
 	}
 	if ok = r.refusal == nil && !r.report.Overdue && !r.report.Undated; ok {
