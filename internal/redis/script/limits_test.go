@@ -41,7 +41,7 @@ func countChecks(source string) int {
 	driver := must(state.LoadString("driver", `local n = 0
 		local function second(_, operand) n = n + 1 return operand end
 		local chunk = ...
-		chunk(second, setmetatable({}, {__concat = second, __pow = second}))()
+		chunk(second, setmetatable({}, {__concat = second, __pow = second, __call = function(_, bound) return bound end}))()
 		return n`))
 	n, _ := must(state.CallOne(driver.Value(), must(state.LoadString("test", metered(source, false))).Value())).AsNumber()
 	return int(n)

@@ -17,6 +17,7 @@ import (
 //
 // A return also notes its line in pass, for errors: "return redis.call()" leaves no frame that has it.
 // And a ^ b becomes pass(a) ^ b, which is the only way to replace the interpreter's own power.
+// Likewise a loop's bound becomes pass((a)), as it may be a numeral that the interpreter does not know.
 const (
 	costPerCheck = 32
 	concatCost   = 8 // any other operator costs 1
@@ -68,6 +69,8 @@ type scope struct {
 	// operand is the index in out at which the latest one began. It is numeric if an operator makes a number of it.
 	operand int
 	numeric bool
+	// inBounds says that those of a numeric loop are being read.
+	inBounds bool
 }
 
 func (m *meter) add(text string) { m.out = append(m.out, text) }
@@ -86,6 +89,10 @@ func (m *meter) take(token, rest string) {
 		m.unchecked, s.pastOperands, s.concats = max(m.unchecked, s.pastOperands), 0, 0
 	case token == "{" && !m.operand:
 		m.charge(0, "^")
+	}
+	if s := m.scope(); s.inBounds && (token == "," || token == "do") {
+		m.add("))")
+		s.inBounds = token == ","
 	}
 	if token == "return" {
 		m.add(" " + m.pass + "[1]=" + strconv.Itoa(m.line) + " ")
@@ -108,9 +115,15 @@ func (m *meter) follow(token, rest string) {
 		s.head, m.inFor = m.cost, token == "for"
 	case "=", "in":
 		if m.inFor && token == "=" { // its bounds may be strings
+			m.add(" " + m.pass + "((")
 			m.charge(3, "^")
+			s.inBounds = true
 		}
 		m.inFor = false
+	case ",":
+		if s.inBounds {
+			m.add(" " + m.pass + "((")
+		}
 	case "do":
 		m.openBody(s.head, rest)
 	case "repeat": // whose condition lies outside its block

@@ -29,6 +29,13 @@ var mathLibrary = functions{
 	"atan2": func(f lua.Frame) lua.Outcome {
 		return f.ReturnNumber(angle(widen(numberArg(f, 0)), widen(numberArg(f, 1))))
 	},
+	"modf": func(f lua.Frame) lua.Outcome {
+		whole, fraction := math.Modf(numberArg(f, 0))
+		if math.IsInf(whole, 0) {
+			fraction = math.Copysign(0, whole)
+		}
+		return f.ReturnValues(lua.Number(whole), lua.Number(fraction))
+	},
 	"pow": func(f lua.Frame) lua.Outcome { return f.ReturnNumber(pow(numberArg(f, 0), numberArg(f, 1))) },
 }
 
@@ -70,6 +77,43 @@ func toNumber(f lua.Frame, i int) (float64, bool) {
 	}
 	n, err := strconv.ParseFloat(text, 64)
 	return n, err == nil || errors.Is(err, strconv.ErrRange)
+}
+
+// withNumbers returns the arguments for one of the interpreter's functions. Those whose letters of string.format
+// stand for numbers go through toNumber.
+func withNumbers(f lua.Frame, letters string) lua.Outcome {
+	var values []lua.Value
+	for i := range min(f.ArgumentCount(), len(letters)) {
+		if letters[i] == 's' || letters[i] == 'q' {
+			continue
+		} else if _, known := f.CoerceNumber(i); known {
+			continue
+		} else if n, ok := toNumber(f, i); ok {
+			for len(values) < f.ArgumentCount() {
+				value, _ := f.Argument(len(values))
+				values = append(values, value)
+			}
+			values[i] = lua.Number(n)
+		}
+	}
+	if values == nil {
+		return f.ReturnArguments()
+	}
+	return f.ReturnValues(values...)
+}
+
+// conversions returns the letter for each argument of string.format, of which the format is the first.
+func conversions(format string) string {
+	letters := []byte{'s'}
+	for {
+		_, format, _ = strings.Cut(format, "%")
+		if format = strings.TrimLeft(format, "-+ #.0123456789"); format == "" {
+			return string(letters)
+		} else if format[0] != '%' {
+			letters = append(letters, format[0])
+		}
+		format = format[1:]
+	}
 }
 
 // weighed guards functions that convert any number of arguments, each of which may be one long numeral.

@@ -106,8 +106,7 @@ function string.rep(...)
 end
 
 function string.format(...)
-  go.reserve_format(...)
-  return format(...)
+  return format(go.before_format(...))
 end
 
 -- These also fill in positions that are nil, which the interpreter takes only if they are left out.
@@ -219,6 +218,12 @@ end
 -- Numbers
 
 math.random, math.randomseed = go.random, go.randomseed
+for name in gmatch("cosh deg fmod frexp ldexp mod rad sinh tanh", "%S+") do
+  local own = math[name]
+  math[name] = own and function(...)
+    return own(go.numbers(...))
+  end
+end
 for name, replacement in pairs(c_math) do
   math[name] = replacement
 end
@@ -267,8 +272,11 @@ local as_prefix = {
 }
 
 -- left boxes the left operand of a power or a concatenation, if the operator is not to be the interpreter's own.
+-- With neither operator, it converts a bound of a loop.
 local function left(_, value, power)
-  if power then
+  if power == nil then
+    return type(value) == "string" and go.tonumber(value) or value
+  elseif power then
     return tonumber(value) and setmetatable({ value }, as_base) or value
   end
   return size(value) > 65536 and setmetatable({ value }, as_prefix) or value

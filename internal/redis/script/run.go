@@ -349,7 +349,11 @@ func (m *machine) guards() functions {
 			return f.ReturnNil()
 		},
 		"index": func(f lua.Frame) lua.Outcome { return f.ReturnNumber(float64(int32(truncate(numberArg(f, 0))))) },
-		"reserve_format": func(f lua.Frame) lua.Outcome {
+		"numbers": func(f lua.Frame) lua.Outcome {
+			m.weigh(f)
+			return withNumbers(f, "ff")
+		},
+		"before_format": func(f lua.Frame) lua.Outcome {
 			const fieldBytes = 512 // the longest that a number or a padding gets
 			format, _ := f.CoerceString(0)
 			bytes, growth := 0, 1
@@ -361,7 +365,7 @@ func (m *machine) guards() functions {
 				bytes += fieldBytes + growth*len(text)
 			}
 			m.reserve(f, float64(bytes))
-			return f.Return()
+			return withNumbers(f, conversions(format))
 		},
 		"before_match": m.beforeMatch,
 		"compile": func(f lua.Frame) lua.Outcome {
