@@ -4,6 +4,6 @@ A model found it, trying to break [the sealing of stored replies](bug-limited-us
 
 **Causes.** Only a user with patterns sealed a reply by name. And the refusal was marked as the id's outcome.
 
-**Fix.** From format 7, every script under a `ONCE` id carries its user's name, which costs a few bytes. The refusal is no longer marked, so for another user the write stays in doubt.
+**Fix.** From format 7, every script under a `ONCE` id carries its user's name, which costs a few bytes. So does the pattern of an `HS.SCAN`, which the first fix missed. The refusal is no longer marked, so for another user the write stays in doubt.
 
 **Test.** `TestASealedReplyStaysItsUsersWhenTheyGetPatterns` in `internal/redis/server`.

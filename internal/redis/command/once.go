@@ -123,11 +123,11 @@ func (p *Program) seal() (seal uint64, limited bool) {
 func (p *Program) user() (name []byte, limited bool) {
 	for _, args := range p.Commands {
 		for i, word := range args {
-			if isScript := i == 1 && (is(args[0], "eval") || is(args[0], "eval_ro")); !isScript && !isScanPattern(args, i) {
+			if !namesUser(args, i) {
 				continue
 			} else if _, patterns := cutPatterns(word); len(patterns) > 0 {
 				return patterns[len(patterns)-1], true
-			} else if signed, _ := cutSignature(word); isScript {
+			} else if signed, _ := cutSignature(word); signed != nil {
 				name = signed
 			}
 		}

@@ -80,12 +80,21 @@ func (p KeyPatterns) Of(user string) KeyPatterns {
 	return append(slices.Clip(p), []byte(nameMark+user))
 }
 
-// signedMark begins the source of a script whose user has no patterns, if their name comes before it.
+// signedMark begins a script's source or a scan's pattern whose user has no patterns, if their name comes before it.
 const signedMark = "\x00user"
 
-// Sign is Of and Bind for such a user, who may have patterns by the time of a repeat.
-func Sign(user string, source []byte) []byte {
-	return append(appendField([]byte(signedMark), []byte(nameMark+user)), source...)
+// Sign is Of and Bind for such a user, who may have patterns by the time of a repeat. It changes only scripts and scans.
+func Sign(user string, args [][]byte) {
+	for i := range args {
+		if namesUser(args, i) {
+			args[i] = append(appendField([]byte(signedMark), []byte(nameMark+user)), args[i]...)
+		}
+	}
+}
+
+// namesUser reports whether a word of a command may be bound or signed.
+func namesUser(args [][]byte, i int) bool {
+	return i == 1 && (is(args[0], "eval") || is(args[0], "eval_ro")) || isScanPattern(args, i)
 }
 
 func cutSignature(word []byte) (name, rest []byte) {
@@ -143,12 +152,12 @@ func (p KeyPatterns) Bind(source []byte) []byte {
 
 // Unbind undoes Bind, and unpacks the source. It leaves any other word as it is.
 func Unbind(word []byte) (source []byte, _ KeyPatterns) {
-	_, word = cutSignature(word)
 	word, patterns := cutPatterns(word)
 	return script.Unpack(word), patterns
 }
 
 func cutPatterns(word []byte) ([]byte, KeyPatterns) {
+	_, word = cutSignature(word)
 	rest, bound := bytes.CutPrefix(word, []byte(boundMark))
 	for patterns := (KeyPatterns{}); bound; {
 		length, size := binary.Uvarint(rest)

@@ -130,8 +130,8 @@ func (c *conn) parseDoCommands(k *call.Call, words [][]byte, right access.Right)
 		case spec.Flags&command.Write != 0:
 			k.Kind = call.Write
 		}
-		if spec.Flags&command.Scripted != 0 && k.Program.Once != nil && c.user.Keys == nil && c.server.hasFormat(7) {
-			args[1] = command.Sign(c.user.Name, args[1])
+		if k.Program.Once != nil && c.user.Keys == nil && c.server.hasFormat(7) {
+			command.Sign(c.user.Name, args)
 		}
 		w.commands, words = append(w.commands, args), words[1+n:]
 	}

@@ -84,6 +84,7 @@ func TestScriptsStreamsAndWaitsNeedFormat6(t *testing.T) {
 
 func TestASealedReplyStaysItsUsersWhenTheyGetPatterns(t *testing.T) {
 	const debit = "HS.DO {a} ONCE id RUN 4 EVAL return(redis.call('decr','{a}undeclared')) 1 {a} -> "
+	const scan = "HS.DO {a} ONCE id2 RUN 2 INCR {a} 5 HS.SCAN {a} 0 MATCH {a} -> "
 	hash, err := access.HashAtCost("secret", 1)
 	must(t, err)
 	var backend Backend
@@ -98,4 +99,7 @@ func TestASealedReplyStaysItsUsersWhenTheyGetPatterns(t *testing.T) {
 	as("shop").play(debit + "[… [-1]]")
 	as("shop", []byte("{a}")).play(debit + "[… [-1]]")
 	as("other", []byte("{a}")).play(debit + "-NOPERM These commands have already run…")
+	as("shop").play(scan + `[… [1 ["0" ["{a}"]]]]`)
+	as("shop", []byte("{a}")).play(scan + `[… [1 ["0" ["{a}"]]]]`)
+	as("other", []byte("{a}")).play(scan + "-NOPERM These commands have already run…")
 }
