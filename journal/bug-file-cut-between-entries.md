@@ -16,4 +16,6 @@
 
 **What no program can do.** A file from elsewhere, such as an outside authority's bundle, has the same bytes whether its last entry was cut off or removed. It is checked if its author adds the two lines. So are the files of an earlier `init`, once that is run again.
 
-**Test.** `TestNoCutOfAGeneratedFileIsTaken`.
+**A copy that does not truncate first,** as with `scp` or `rsync --inplace`, passed the first fix. Halfway, the new start has the old closing line. At the end, a shorter file is followed by the old one's last users. So the two lines now share a tag, which `init` takes from the content, and a file may have no other closing line. Two edits by hand of one file have the same tag, so only the second case is found between those.
+
+**Tests.** `TestNoCutOfAGeneratedFileIsTaken` and `TestNoMixtureOfTwoGeneratedFilesIsTaken`.

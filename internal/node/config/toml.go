@@ -2,10 +2,12 @@ package config
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"os"
 	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
@@ -54,18 +56,32 @@ func decodeTOML(data []byte, into any) error {
 }
 
 // A file that is cut between two entries still parses. So one that is copied between hosts says at its start how it ends.
+// A copy that does not truncate first, as scp's, leaves the old file's end. So the two lines also share a tag.
 const (
 	closingLine = "# End of file."
 	openingLine = "# This file is whole only with its closing comment."
 )
 
-// readWhole refuses a file that has the opening line, and not the closing one.
+// readWhole refuses a file that has opening lines, and not just the closing ones that go with those.
 func readWhole(path string) ([]byte, error) {
 	data, err := os.ReadFile(path)
-	if bytes.Contains(data, []byte(openingLine)) && !bytes.Contains(data, []byte(closingLine)) {
-		return nil, fmt.Errorf("%s is cut short, as it lacks the line %q: copy it again", path, closingLine)
+	switch opened, closed := tagsOf(data, openingLine), tagsOf(data, closingLine); {
+	case len(opened) > len(closed):
+		return nil, fmt.Errorf("%s is cut short, as it lacks the line %q: copy it again", path, closingLine+opened[len(closed)])
+	case len(opened) > 0 && !slices.Equal(opened, closed):
+		return nil, fmt.Errorf("%s is cut short or has another file's end, as its only closing line must be %q: copy it again", path, closingLine+opened[0])
 	}
 	return data, err
+}
+
+// tagsOf returns the rest of each line that has a comment.
+func tagsOf(data []byte, comment string) (tags []string) {
+	for line := range strings.Lines(string(data)) {
+		if _, tag, found := strings.Cut(line, comment); found {
+			tags = append(tags, strings.TrimRight(tag, " \t\r\n"))
+		}
+	}
+	return tags
 }
 
 func writeTOML(path, comment string, v any, forCopying bool) error {
@@ -73,7 +89,8 @@ func writeTOML(path, comment string, v any, forCopying bool) error {
 	if err != nil {
 		return err
 	} else if forCopying {
-		body = fmt.Appendf(nil, "%s\n%s%s\n", openingLine, body, closingLine)
+		tag := sha256.Sum256(body) // which is never checked, so that the file can be edited
+		body = fmt.Appendf(nil, "%s %.4x\n%s%s %.4[2]x\n", openingLine, tag, body, closingLine)
 	}
 	return atomicfile.WriteDurably(path, append([]byte("# "+comment+"\n"), body...), 0o600)
 }

@@ -143,6 +143,24 @@ func TestNoCutOfAGeneratedFileIsTaken(t *testing.T) {
 	must(0, c.reload())
 }
 
+func TestNoMixtureOfTwoGeneratedFilesIsTaken(t *testing.T) {
+	dir := t.TempDir()
+	path := generate(dir, "first")
+	one := string(must(os.ReadFile(path)))
+	two := string(must(os.ReadFile(generate(dir, "other"))))
+	for size := range len(two) {
+		mixed := two[:size] + one[min(size, len(one)):] // as a copy leaves it that does not truncate first
+		must(0, os.WriteFile(path, []byte(mixed), 0o600))
+		if _, err := config.Load(path); err == nil && mixed != one && mixed != two {
+			t.Fatalf("it was taken after %d of %d bytes", size, len(two))
+		}
+	}
+	must(0, os.WriteFile(path, []byte(two+one[strings.LastIndex(one, "[[user"):]), 0o600))
+	if _, err := config.Load(path); err == nil || !strings.Contains(err.Error(), "copy it again") {
+		t.Errorf("with the rest of a longer file it got %v", err)
+	}
+}
+
 func TestACertificateIsNotServedBeforeItsTime(t *testing.T) {
 	later := filepath.Dir(generate(t.TempDir(), "first")) // as the bubble's clock starts in 2000
 	synctest.Test(t, func(t *testing.T) {
