@@ -24,6 +24,8 @@ const (
 	pollInterval = 100 * time.Millisecond
 	// retryInterval follows a round in which some attempt was refused or found nothing.
 	retryInterval = 10 * time.Millisecond
+	// A client with more keys than maxReads has one read for them all. A key's own begins once it is contested.
+	maxReads = 4
 )
 
 // A Backend runs calls.
@@ -47,6 +49,7 @@ type line struct {
 	name      string
 	condition [][]byte
 	waiters   list.List
+	serve     func() // nil once it is open
 	// trying counts those that have been called, and have yet to say how that went.
 	trying sync.WaitGroup
 	futile bool // some of those are back
@@ -56,7 +59,9 @@ type line struct {
 type Waiter struct {
 	room    *Room
 	places  map[*line]*list.Element
+	lines   []*line // in the order of its keys
 	takes   int
+	fromAll bool
 	wake    func()
 	callers []*line // whose turn it is having
 	refusal []byte
@@ -72,29 +77,49 @@ func (r *Room) Len() int {
 // Join adds a client that waits in a partition. Its wake is called from another goroutine whenever it
 // has been Called or has a Refusal, and must not block. It must Leave in the end.
 func (r *Room) Join(backend Backend, name []byte, wait *command.Wait, wake func()) *Waiter {
-	w := &Waiter{room: r, places: make(map[*line]*list.Element), takes: wait.Takes, wake: wake}
+	w := &Waiter{room: r, places: make(map[*line]*list.Element), takes: wait.Takes, fromAll: wait.FromAll, wake: wake}
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	wide := len(wait.Parts) > maxReads
 	for _, condition := range wait.Parts {
-		key := string(resp.AppendCommand(nil, condition...))
-		l := r.lines[key]
-		if l == nil {
-			if l = (&line{name: key}); r.lines == nil {
-				r.lines = map[string]*line{}
-			}
-			r.lines[key] = l
-			request := call.Request{Stream: call.Stream(rand.Uint64()), Slot: partition.Slot(name), Partition: name}
-			Ask(&request, condition)
-			own := request.Clone()
-			l.condition = own.Program.Commands[0]
-			go r.serve(l, backend, own)
+		l := w.enter(backend, name, condition)
+		if w.lines = append(w.lines, l); !wide {
+			l.open()
 		}
-		if w.places[l] == nil {
-			w.places[l] = l.waiters.PushBack(w)
-		}
+	}
+	if wide {
+		w.enter(backend, name, wait.Condition).open()
 	}
 	r.waiters++
 	return w
+}
+
+// enter gives the client a place in a condition's line, unless it has one.
+func (w *Waiter) enter(backend Backend, name []byte, condition [][]byte) *line {
+	r, key := w.room, string(resp.AppendCommand(nil, condition...))
+	l := r.lines[key]
+	if l == nil {
+		if r.lines == nil {
+			r.lines = map[string]*line{}
+		}
+		request := call.Request{Stream: call.Stream(rand.Uint64()), Slot: partition.Slot(name), Partition: name}
+		Ask(&request, condition)
+		own := request.Clone()
+		l = &line{name: key, condition: own.Program.Commands[0], serve: func() { r.serve(l, backend, own) }}
+		r.lines[key] = l
+	}
+	if w.places[l] == nil {
+		w.places[l] = l.waiters.PushBack(w)
+	}
+	return l
+}
+
+// open starts the line's reads, unless it has those.
+func (l *line) open() {
+	if l.serve != nil {
+		go l.serve()
+		l.serve = nil
+	}
 }
 
 // Ask makes a request count the elements that meet a condition. It does not linger, as a BoundedRead would, or draw
@@ -187,17 +212,33 @@ func (w *Waiter) Called() bool {
 	return len(w.callers) > 0
 }
 
-// Contested returns the conditions of the lines that have not called the client, and have others ahead of it.
-// While one is met, its attempt could take what is theirs.
-func (w *Waiter) Contested() (conditions [][][]byte) {
-	w.room.mu.Lock()
-	defer w.room.mu.Unlock()
-	for l, place := range w.places {
-		if place != l.waiters.Front() && !slices.Contains(w.callers, l) {
-			conditions = append(conditions, l.condition)
+// StandsBack reports whether the attempt of a client that has been Called could take what is an earlier one's.
+// It asks whether the conditions are met of the lines that have not called it, and have others ahead of it.
+func (w *Waiter) StandsBack(isMet func(condition [][]byte) bool) bool {
+	for _, l := range w.lines {
+		called, first := w.standing(l)
+		if !called && !first && isMet(l.condition) && w.awaits(l) {
+			return true
+		}
+		if called && !w.fromAll {
+			break
 		}
 	}
-	return conditions
+	return false
+}
+
+func (w *Waiter) standing(l *line) (called, first bool) {
+	w.room.mu.Lock()
+	defer w.room.mu.Unlock()
+	return slices.Contains(w.callers, l), w.places[l] == l.waiters.Front()
+}
+
+// awaits opens a line, and reports whether that has yet to call the client.
+func (w *Waiter) awaits(l *line) bool {
+	w.room.mu.Lock()
+	defer w.room.mu.Unlock()
+	l.open()
+	return !slices.Contains(w.callers, l)
 }
 
 // Refusal returns the cause, if it has long been unknown whether anything has come for the client.
@@ -219,7 +260,9 @@ func (w *Waiter) Leave() {
 	w.room.mu.Lock()
 	defer w.room.mu.Unlock()
 	for l, place := range w.places {
-		l.waiters.Remove(place)
+		if l.waiters.Remove(place); l.serve != nil && l.waiters.Len() == 0 {
+			delete(w.room.lines, l.name)
+		}
 	}
 	w.room.waiters--
 	w.endTurn(false)

@@ -20,6 +20,8 @@ type Wait struct {
 	Parts [][][]byte
 	// Takes is the most elements that the command takes from a key.
 	Takes int
+	// FromAll says that it takes from every key that has something, and not only from the first.
+	FromAll bool
 }
 
 // maxParts bounds the reads that one command keeps in progress. The last part has all the remaining keys.
@@ -51,7 +53,7 @@ func WaitOf(spec *Spec, args [][]byte) (w Wait, blocks bool) {
 
 func streamWait(spec *Spec, args [][]byte) (w Wait, blocks bool) {
 	q, err := parseStreamRead(args)
-	w.Timeout, w.Takes = q.timeout, 1
+	w.Timeout, w.Takes, w.FromAll = q.timeout, 1, true
 	head, parts := [][]byte{[]byte(spec.Name)}, 1 // readers without a group do not compete
 	if q.grouped {
 		head, parts = append(head, []byte("group"), q.group, nil, []byte("count"), []byte("1")), maxParts

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"math"
-	"slices"
 
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/redis/admission"
@@ -64,7 +63,7 @@ func (c *conn) executeBlocking(name []byte, spec *command.Spec, args [][]byte) {
 			c.timeOut(name, spec, args, wait.Condition)
 		case waiter.Refusal() != nil:
 			c.refuse(refusal, waiter.Refusal())
-		case slices.ContainsFunc(waiter.Contested(), isOthers), c.attempt(name, spec, args, inVain):
+		case waiter.StandsBack(isOthers), c.attempt(name, spec, args, inVain):
 			continue
 		}
 		return

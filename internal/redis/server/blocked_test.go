@@ -178,3 +178,37 @@ func TestALaterWaiterLeavesAnEarlierOneItsJob(t *testing.T) {
 	second.expect(`["{q}b" "2"]`)
 	first.expect(`["{q}a" "1"]`)
 }
+
+func TestAWaiterStandsBackForNoKeyThatItWouldNotReach(t *testing.T) {
+	r := startRig(t, nil)
+	first, second := r.block("BLPOP {q}b 0"), r.block("BLPOP {q}a {q}b 0")
+	r.backend.hold()
+	reads := r.backend.take(t, 2)
+	if string(reads[0].Program.Commands[0][1]) == "{q}b" {
+		slices.Reverse(reads)
+	}
+	r.dial().play("RPUSH {q}a 1 -> 1\nRPUSH {q}b 2 -> 1")
+	r.backend.answer(reads[:1])
+	second.expect(`["{q}a" "1"]`)
+	r.backend.answer(reads[1:])
+	first.expect(`["{q}b" "2"]`)
+}
+
+func TestAWaiterWithManyKeysKeepsOneReadAndItsPlace(t *testing.T) {
+	r := startRig(t, nil)
+	first, second := r.block("BLPOP {q}a {q}b {q}c {q}d {q}e 0"), r.block("BLPOP {q}e {q}f {q}g {q}h {q}i 0")
+	r.backend.hold()
+	reads := r.backend.take(t, 2)
+	if condition := reads[0].Program.Commands[0]; len(condition) != 6 {
+		t.Errorf("a read is for %q", condition)
+	} else if string(condition[1]) == "{q}a" {
+		slices.Reverse(reads)
+	}
+	r.dial().play("RPUSH {q}e 1 -> 1\nRPUSH {q}i 2 -> 1")
+	r.backend.hold()
+	r.backend.answer(reads[:1]) // so that the second is called first
+	r.resume()
+	r.backend.answer(reads[1:])
+	second.expect(`["{q}i" "2"]`)
+	first.expect(`["{q}e" "1"]`)
+}
