@@ -21,6 +21,6 @@ A standalone ioredis has one connection, so only the first transaction on each c
 
 **Turned down.** Redirecting or refusing every transaction that comes to another node than the primary cures only the first case. Refusing all transactions on a failed node's shards for 15 s would cost every user for the sake of a few.
 
-**Left.** A connection that only its client knows to be broken, a gateway's or a whole region's crash, and redis-py without cluster ports, whose connections look like its standalone client's.
+**Left.** redis-py without cluster ports, whose connections look like its standalone client's, and what [a later fix](bug-a-watch-was-lost-unnoticed.md) leaves.
 
 **Tests.** `TestATransactionThatAMapHasPartedFromItsWatchIsRefused` and the three beside it. `TestNoTransactionOfALostWatchRunsHoweverLateItComes` runs the exchange over a network that loses, repeats and reorders messages.

@@ -28,6 +28,7 @@ import (
 	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/core/group"
+	"github.com/homestead-db/homestead/internal/core/watches"
 )
 
 // Env is what a directory needs from its host.
@@ -84,6 +85,7 @@ type Directory struct {
 	amendments []*amendment // the first is under way
 	manager    manager
 	layouts    layouts
+	watches    watches.Exchange // which has no ledger until it is needed
 	moves      moves
 	outdated   outdated
 }
@@ -112,6 +114,7 @@ func New(cfg Config) *Directory {
 	d.publish()
 	d.raiseFormat()
 	d.gossip.partners, d.gossip.fetchAt = make([]watch, len(d.records)), make([]time.Duration, len(d.records))
+	d.openWatches()
 	d.tickLayout(0)
 	d.HearOfRegions(d.Membership())
 	return d

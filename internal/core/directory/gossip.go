@@ -70,7 +70,7 @@ func (d *Directory) Receive(from topology.NodeID, message wire.Value) {
 	case *Barrier:
 		d.onBarrier(from, m)
 	case *watches.Question, *watches.Answer:
-		d.Watches().Receive(from, m)
+		d.receiveOfWatches(from, m)
 	case *News:
 		now := d.Env.Now()
 		for _, l := range m.Leads {

@@ -9,7 +9,6 @@ import (
 
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/base/wire"
-	"github.com/homestead-db/homestead/internal/core/watches"
 )
 
 // TurnTime is how much later than one node another may hear of a primary. A shard is Turning for that long.
@@ -29,7 +28,6 @@ type layouts struct {
 	outages        map[topology.NodeID]uint64 // of each node with watchers
 	clients        Clients                    // nil until the node has any
 	barriers       barriers
-	watches        *watches.Exchange // nil until it is needed
 
 	// The latest was made from these, and holds until reviewAt.
 	record   *Record
@@ -43,10 +41,8 @@ func (d *Directory) Layout() *topology.Layout { return d.layouts.published.Load(
 
 func (d *Directory) tickLayout(now time.Duration) {
 	d.tickBarriers(now)
+	d.tickWatches()
 	l := &d.layouts
-	if l.watches != nil {
-		l.watches.Tick()
-	}
 	current := func() bool {
 		return l.record == d.local() && l.digest == d.table.digest && l.format == d.Format.Version() && now < l.reviewAt
 	}

@@ -35,6 +35,8 @@ type Record struct {
 	Drained bool
 	// Membership has the orders to add and remove regions, and the stages that those have reached in every shard.
 	Membership membership.Membership
+	// Watched says that the region has had clients which may be parted from a WATCH.
+	Watched bool
 }
 
 // A Node is a node that the directory knows.
@@ -129,6 +131,9 @@ func (r *Record) Code(c *wire.Codec) {
 	if c.Since(regionsSince) {
 		r.Membership.Code(c)
 	}
+	if c.Since(watchesSince) {
+		c.Bool(&r.Watched)
+	}
 }
 
 // codeVersion codes what nodes read. Those that go on from version 1 all read 2.
@@ -149,7 +154,7 @@ func (r *Record) fits(cluster *topology.Cluster) bool {
 
 // clone returns a copy whose nodes and placements can be replaced.
 func (r *Record) clone() *Record {
-	return &Record{r.Region, r.Version, slices.Clone(r.Nodes), slices.Clone(r.Cells), r.Format, r.Drained, r.Membership}
+	return &Record{r.Region, r.Version, slices.Clone(r.Nodes), slices.Clone(r.Cells), r.Format, r.Drained, r.Membership, r.Watched}
 }
 
 func (r *Record) find(id topology.NodeID) (i int, found bool) {

@@ -9,16 +9,40 @@ import (
 // watchesSince is the first format in which nodes tell each other of a WATCH.
 const watchesSince wire.Version = 7
 
-// Watches returns this process's part in finding lost ones. A gateway knows only its own.
+// Watches returns this process's part in finding lost ones.
 func (d *Directory) Watches() *watches.Exchange {
-	if d.layouts.watches == nil {
-		d.layouts.watches = &watches.Exchange{Ledger: watches.NewLedger(d.Env.Random()), Env: d.Env, Peers: d.watchingPeers, Up: d.up}
+	if d.watches.Ledger == nil {
+		d.watches.Ledger = watches.NewLedger(d.Env.Random())
 	}
-	return d.layouts.watches
+	return &d.watches
+}
+
+// openWatches follows the reading of the saved records.
+func (d *Directory) openWatches() {
+	d.watches = watches.Exchange{
+		Env: d.Env, Peers: d.watchingPeers, Up: d.up, Gateway: d.Gateway, Forgetful: d.local().Watched, StartedAt: d.Env.Now(),
+	}
+}
+
+func (d *Directory) tickWatches() {
+	if d.watches.Ledger != nil {
+		d.watches.Tick()
+	}
+}
+
+// receiveOfWatches also notes the region's first, as its nodes can forget some from then on.
+func (d *Directory) receiveOfWatches(from topology.NodeID, message wire.Value) {
+	d.Watches().Receive(from, message)
+	if q, ok := message.(*watches.Question); ok && len(q.Entries) > 0 && !d.local().Watched && len(d.amendments) == 0 {
+		d.Amend(func(r *Record) error {
+			r.Watched = true
+			return nil
+		}, func(error) {}) // the next one tries again
+	}
 }
 
 func (d *Directory) watchingPeers() (peers []topology.NodeID) {
-	if d.Gateway || d.Format.Version() < watchesSince {
+	if d.Format.Version() < watchesSince {
 		return nil
 	}
 	for _, n := range d.local().Nodes {

@@ -14,6 +14,15 @@ type Entry struct {
 	Key Key
 	// First is as in a Watch. It is zero for a transaction that has none.
 	First uint64
+	// Age is the time since a WATCH was heard from, or since a claim's connection was opened.
+	Age time.Duration
+	// Lost says that the connection of a WATCH has ended.
+	Lost bool
+}
+
+// mayFollow reports whether a claim's transaction could be the rest of one that began with some WATCH.
+func (e *Entry) mayFollow(key Key, first uint64) bool {
+	return e.Key == key && (e.First == 0 || e.First != first)
 }
 
 // Code implements wire.Value.
@@ -21,6 +30,8 @@ func (e *Entry) Code(c *wire.Codec) {
 	wire.Int(c, &e.ID)
 	wire.Fixed(c, &e.Key)
 	wire.Fixed(c, &e.First)
+	wire.Int(c, &e.Age)
+	c.Bool(&e.Lost)
 }
 
 // A List has every WATCH that would be lost with a process. It replaces those with a lower Serial.
@@ -37,6 +48,8 @@ type Question struct {
 	Claims []Entry
 	// Last says that the sender is stopping, and will answer no more.
 	Last bool
+	// Gateway says that the sender is one, and so is never asked.
+	Gateway bool
 }
 
 // Code implements wire.Value.
@@ -46,6 +59,7 @@ func (m *Question) Code(c *wire.Codec) {
 	wire.Slice(c, &m.Entries, MaxOpen, (*Entry).Code)
 	c.Bool(&m.Survey)
 	c.Bool(&m.Last)
+	c.Bool(&m.Gateway)
 	wire.Slice(c, &m.Claims, MaxOpen, (*Entry).Code)
 }
 
@@ -54,8 +68,10 @@ type Answer struct {
 	AskersRun, Serial uint64
 	Run               uint64
 	Suspects          []Bucket
-	// Met has the ids of the claims that met a WATCH.
-	Met []uint64
+	// Met has the ids of the claims that met a WATCH, and Doubted of those that met one in doubt.
+	Met, Doubted []uint64
+	// Restarted is as in a Report, for this node alone.
+	Restarted time.Duration
 }
 
 // Code implements wire.Value.
@@ -65,6 +81,8 @@ func (m *Answer) Code(c *wire.Codec) {
 	wire.Fixed(c, &m.Run)
 	wire.Ints(c, &m.Suspects, buckets)
 	wire.Ints(c, &m.Met, MaxOpen)
+	wire.Ints(c, &m.Doubted, MaxOpen)
+	wire.Int(c, &m.Restarted)
 }
 
 // A Request is for the other nodes to be told of each WATCH that is open here. It may also ask about a transaction.
@@ -75,6 +93,8 @@ type Request struct {
 	Claim Key
 	// First is that of the transaction's own WATCH, if it has one.
 	First uint64
+	// Age returns that of a claim's connection.
+	Age func() time.Duration
 	// Last says that all of this node's connections have ended for good, so that nobody need wait for it again.
 	Last bool
 }
@@ -84,6 +104,13 @@ type Report struct {
 	// Suspects are in order, and must not be changed.
 	Suspects []Bucket
 	Met      bool
+	// Restarted, unless zero, is how long ago the first came back of nodes that had all forgotten their WATCHes.
+	Restarted time.Duration
+}
+
+// Forgot reports whether a connection of some age may stand in for one whose WATCH the whole region has forgotten.
+func (r *Report) Forgot(age time.Duration) bool {
+	return r.Restarted != 0 && (r.Restarted-age).Abs() < RefusalTime
 }
 
 // Suspect reports whether a survey has found a key worth a claim.
@@ -105,6 +132,8 @@ const (
 	// missedAsks make a node silent, though others may hear it. They are counted, so that a pause blames nobody.
 	missedAsks    = 10
 	sweepInterval = time.Second
+	// doubtInterval is how often a claim in doubt is made again.
+	doubtInterval = 25 * time.Millisecond
 )
 
 // An Exchange joins a ledger to those of the region's other nodes. It is a state machine without goroutines.
@@ -115,6 +144,15 @@ type Exchange struct {
 	// Peers returns the other nodes that take part, and Up reports whether one is worth waiting for.
 	Peers func() []topology.NodeID
 	Up    func(topology.NodeID) bool
+	// Gateway says that this process is one.
+	Gateway bool
+	// Forgetful says that the node may have known of a WATCH before it started, which was at StartedAt.
+	Forgetful bool
+	StartedAt time.Duration
+
+	// doubted will be waiting again at doubtAt.
+	doubted []waiter
+	doubtAt time.Duration
 
 	waiting []waiter
 	round   *round
@@ -126,8 +164,9 @@ type Exchange struct {
 
 type waiter struct {
 	Request
-	id   uint64
-	done func(Report)
+	id    uint64
+	since time.Duration
+	done  func(Report)
 }
 
 type round struct {
@@ -138,11 +177,18 @@ type round struct {
 	askAt    time.Duration
 	suspects []Bucket
 	met      []uint64
+	doubted  []uint64
+	// restarts has what each node that answered said of its own.
+	restarts []time.Duration
+}
+
+func (r *round) take(a *Answer) {
+	r.suspects, r.met, r.doubted = append(r.suspects, a.Suspects...), append(r.met, a.Met...), append(r.doubted, a.Doubted...)
 }
 
 // Ask calls done once each of the other nodes has answered, or is down or silent.
 func (e *Exchange) Ask(r Request, done func(Report)) {
-	e.waiting, e.left = append(e.waiting, waiter{r, e.Env.Random() | 1, done}), e.left || r.Last
+	e.waiting, e.left = append(e.waiting, waiter{r, e.Env.Random() | 1, e.Env.Now(), done}), e.left || r.Last
 	e.advance()
 }
 
@@ -157,6 +203,9 @@ func (e *Exchange) Tick() {
 		e.sweepAt = now + sweepInterval
 		e.Ledger.sweep(now)
 	}
+	if now := e.Env.Now(); now >= e.doubtAt {
+		e.waiting, e.doubted, e.doubtAt = append(e.waiting, e.doubted...), nil, now+doubtInterval
+	}
 	e.advance()
 }
 
@@ -167,29 +216,38 @@ func (e *Exchange) Receive(from topology.NodeID, message wire.Value) {
 	e.silent = slices.DeleteFunc(e.silent, isSender)
 	switch m := message.(type) {
 	case *Question:
-		if l.hear(from, m.List); m.Last {
+		if m.Gateway {
+			l.hearGateway(m.List, now)
+		} else if l.hear(from, m.List); m.Last {
 			e.silent = append(e.silent, from)
 		}
 		if !e.left {
-			e.Env.Send(from, l.answer(m, true, now))
+			e.Env.Send(from, e.answer(m, true))
 		}
 	case *Answer:
 		if r := e.round; r != nil && m.AskersRun == l.run && m.Serial == r.question.Serial {
 			l.loseUnless(from, m.Run)
-			r.awaited, r.suspects, r.met = slices.DeleteFunc(r.awaited, isSender), append(r.suspects, m.Suspects...), append(r.met, m.Met...)
+			r.awaited, r.restarts = slices.DeleteFunc(r.awaited, isSender), append(r.restarts, m.Restarted)
+			r.take(m)
 			e.advance()
 		}
 	}
 }
 
-func (l *Ledger) answer(q *Question, fromAfar bool, now time.Duration) *Answer {
+func (e *Exchange) answer(q *Question, fromAfar bool) *Answer {
+	l, now := e.Ledger, e.Env.Now()
 	a := &Answer{AskersRun: q.Run, Serial: q.Serial, Run: l.run}
+	if e.Forgetful && now-e.StartedAt < Memory {
+		a.Restarted = max(now-e.StartedAt, 1)
+	}
 	if q.Survey {
 		a.Suspects = l.suspects(now)
 	}
 	for _, claim := range q.Claims {
 		if l.meets(claim, fromAfar, now) {
 			a.Met = append(a.Met, claim.ID)
+		} else if l.doubts(claim, now) {
+			a.Doubted = append(a.Doubted, claim.ID)
 		}
 	}
 	return a
@@ -218,13 +276,19 @@ func (e *Exchange) advance() {
 
 func (e *Exchange) begin() {
 	n := min(len(e.waiting), MaxOpen)
-	r := &round{question: &Question{List: e.Ledger.list(e.Env.Now()), Last: e.left}, waiters: e.waiting[:n:n], awaited: e.Peers()}
+	r := &round{waiters: e.waiting[:n:n], awaited: e.Peers()}
+	r.question = r.ask(Question{List: e.Ledger.list(e.Env.Now()), Last: e.left, Gateway: e.Gateway})
+	e.round, e.waiting = r, slices.Clone(e.waiting[n:])
+}
+
+// ask adds the round's requests to a question.
+func (r *round) ask(q Question) *Question {
 	for _, w := range r.waiters {
-		if r.question.Survey = r.question.Survey || w.Survey; w.Claim != 0 {
-			r.question.Claims = append(r.question.Claims, Entry{ID: w.id, Key: w.Claim, First: w.First})
+		if q.Survey = q.Survey || w.Survey; w.Claim != 0 {
+			q.Claims = append(q.Claims, Entry{ID: w.id, Key: w.Claim, First: w.First, Age: w.Age()})
 		}
 	}
-	e.round, e.waiting = r, slices.Clone(e.waiting[n:])
+	return &q
 }
 
 func (e *Exchange) end() {
@@ -233,10 +297,21 @@ func (e *Exchange) end() {
 	for _, id := range r.awaited {
 		e.Ledger.loseUnless(id, 0)
 	}
-	own := e.Ledger.answer(r.question, false, e.Env.Now())
-	suspects, met := append(own.Suspects, r.suspects...), append(own.Met, r.met...)
-	slices.Sort(suspects)
+	own := e.answer(r.ask(Question{}), false) // with the ages of this moment
+	if r.take(own); !e.Gateway {
+		r.restarts = append(r.restarts, own.Restarted)
+	}
+	slices.Sort(r.suspects)
+	report := Report{Suspects: r.suspects}
+	if len(r.restarts) > 0 && !slices.Contains(r.restarts, 0) {
+		report.Restarted = slices.Max(r.restarts)
+	}
 	for _, w := range r.waiters {
-		w.done(Report{Suspects: suspects, Met: slices.Contains(met, w.id)})
+		met, doubted := slices.Contains(r.met, w.id), slices.Contains(r.doubted, w.id)
+		if report.Met = met || doubted; doubted && !met && e.Env.Now()-w.since < DoubtTime {
+			e.doubted = append(e.doubted, w)
+		} else {
+			w.done(report)
+		}
 	}
 }

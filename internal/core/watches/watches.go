@@ -5,7 +5,8 @@
 // such a client's WATCH before it answers, and asks them before it runs a transaction that came without one.
 //
 // A WATCH is lost once its connection has ended or its node has fallen silent. Nothing says which transaction is its own.
-// So all those on its partition are refused for a while, and if none comes by then, the next one is.
+// So all those on its partition are refused for a while, and if none comes by then, the next one is. A WATCH may also
+// be lost without anyone's knowing: see doubts.go.
 package watches
 
 import (
@@ -48,8 +49,11 @@ type Watch struct {
 	Roams bool
 	// Abandoned reports whether its client has closed the connection, which the server may have yet to notice.
 	Abandoned func() bool
+	// Quiet returns how long ago its connection last had a request.
+	Quiet func() time.Duration
 
 	suspicion
+	doubt doubt
 }
 
 // A suspicion says which transactions are refused for the sake of a WATCH.
@@ -84,13 +88,15 @@ type Ledger struct {
 	others map[topology.NodeID]List
 	lost   map[uint64]map[uint64]*loss // by run and id
 	count  int                         // of those
+
+	gateways map[uint64]gateway // by run
 }
 
 // NewLedger returns an empty one. A random number tells this run of the process from others.
 func NewLedger(run uint64) *Ledger {
 	return &Ledger{
 		run: run | 1, open: make(map[uint64]*Watch),
-		others: make(map[topology.NodeID]List), lost: make(map[uint64]map[uint64]*loss),
+		others: make(map[topology.NodeID]List), lost: make(map[uint64]map[uint64]*loss), gateways: make(map[uint64]gateway),
 	}
 }
 
@@ -131,7 +137,8 @@ func (l *Ledger) Lose(id uint64) {
 func (l *Ledger) loseOwn(id uint64) {
 	if w := l.open[id]; w != nil {
 		delete(l.open, id)
-		l.lose(l.run, Entry{ID: id, Key: w.Key, First: w.First})
+		l.lose(l.run, Entry{ID: id, Key: w.Key, First: w.First, Lost: true})
+		l.changed = true
 	}
 }
 
@@ -159,6 +166,7 @@ func (l *Ledger) forget(run uint64, over func(*loss) bool) {
 func (l *Ledger) sweep(now time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	l.sweepGateways(now)
 	crowded := l.count > 4*MaxOpen
 	for run := range l.lost {
 		l.forget(run, func(s *loss) bool {
@@ -178,7 +186,7 @@ func (l *Ledger) list(now time.Duration) List {
 	l.told, l.changed = l.told+1, false
 	list := List{Run: l.run, Serial: l.told}
 	for id, w := range l.open {
-		list.Entries = append(list.Entries, Entry{ID: id, Key: w.Key, First: w.First})
+		list.Entries = append(list.Entries, Entry{ID: id, Key: w.Key, First: w.First, Age: w.Quiet()})
 	}
 	for _, s := range l.lost[l.run] {
 		if s.begin(now); now-s.since < RefusalTime && len(list.Entries) < MaxOpen {
@@ -231,6 +239,11 @@ func (l *Ledger) suspects(now time.Duration) (all []Bucket) {
 	for _, w := range l.open {
 		all = append(all, w.Key.Bucket())
 	}
+	for _, g := range l.gateways {
+		for _, e := range g.open {
+			all = append(all, e.Key.Bucket())
+		}
+	}
 	for _, losses := range l.lost {
 		for _, s := range losses {
 			if s.claim == 0 || now-s.since < RefusalTime {
@@ -258,11 +271,16 @@ func (l *Ledger) meets(claim Entry, fromAfar bool, now time.Duration) bool {
 	}
 	for _, losses := range l.lost {
 		for _, s := range losses {
-			if s.Key == claim.Key && (claim.First == 0 || claim.First != s.First) {
+			if claim.mayFollow(s.Key, s.First) {
 				all = append(all, &s.suspicion)
 			}
 		}
 	}
+	return refuses(all, claim, now)
+}
+
+// refuses reports whether any of some suspicions stands in a transaction's way.
+func refuses(all []*suspicion, claim Entry, now time.Duration) bool {
 	place := func(s *suspicion) *uint64 {
 		if claim.First != 0 {
 			return &s.watchedClaim

@@ -81,14 +81,21 @@ func (r *region) run(span time.Duration) {
 }
 
 func (n *node) ask(request Request) (report *Report) {
+	if request.Age == nil {
+		request.Age = n.since(-Memory)
+	}
 	for n.Ask(request, func(r Report) { report = &r }); report == nil; {
 		n.run(tick)
 	}
 	return report
 }
 
+func (r *region) since(then time.Duration) func() time.Duration {
+	return func() time.Duration { return r.now - then }
+}
+
 func (n *node) watch(key Key, roams bool) uint64 {
-	id := n.Ledger.Open(Watch{Key: key, Roams: roams, Abandoned: func() bool { return false }})
+	id := n.Ledger.Open(Watch{Key: key, Roams: roams, Abandoned: func() bool { return false }, Quiet: n.since(n.now)})
 	n.ask(Request{})
 	return id
 }
@@ -181,5 +188,33 @@ func TestAnotherWatchDoesNotUseUpALostOne(t *testing.T) {
 	r.nodes[1].ask(Request{Claim: 7, First: 1})
 	if r.run(2 * RefusalTime); !r.nodes[1].refuses(7) {
 		t.Error("its own transaction runs")
+	}
+}
+
+func TestAYoungerConnectionWaitsForAWatchToBeHeardFrom(t *testing.T) {
+	for asker := range 2 {
+		r := newRegion(1)
+		heardAt := r.now
+		r.nodes[0].Ledger.Open(Watch{Key: 7, First: 1, Abandoned: func() bool { return false }, Quiet: func() time.Duration { return r.now - heardAt }})
+		refusesNewcomer := func(first uint64) bool {
+			r.run(tick)
+			return r.nodes[asker].ask(Request{Claim: 7, First: first, Age: r.since(r.now)}).Met
+		}
+		if !refusesNewcomer(0) || !refusesNewcomer(3) || refusesNewcomer(1) || r.nodes[asker].refuses(7) {
+			t.Error("the wrong transactions are refused")
+		}
+		if r.run(RefusalTime); refusesNewcomer(0) {
+			t.Error("an idle WATCH has transactions refused for good")
+		}
+		if heardAt = r.now; !refusesNewcomer(0) {
+			t.Error("its next silence goes unnoticed")
+		}
+		var report *Report
+		r.nodes[asker].Ask(Request{Claim: 7, Age: r.since(r.now)}, func(came Report) { report = &came })
+		r.run(DoubtTime / 2)
+		heardAt = r.now
+		if r.run(DoubtTime / 4); report == nil || report.Met {
+			t.Errorf("it has been heard from, and the report is %v", report)
+		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -12,13 +13,16 @@ import (
 	"github.com/homestead-db/homestead/internal/core/watches"
 	"github.com/homestead-db/homestead/internal/redis/command"
 	"github.com/homestead-db/homestead/internal/redis/library"
+	"github.com/homestead-db/homestead/internal/redis/session"
+	"github.com/homestead-db/homestead/internal/sys/poll"
 )
 
 // This file is a connection's side of package watches, which finds the transactions that have been parted from their WATCH.
 
 const (
 	errParted      refusal = tryAgain + "this transaction came without a WATCH, and its client may have left that on another connection"
-	errHalfParted  refusal = tryAgain + "this transaction may have had an earlier WATCH, on a connection that has ended"
+	errHalfParted  refusal = tryAgain + "this transaction may have had an earlier WATCH, on another connection"
+	errForgotten   refusal = tryAgain + "all of this region's nodes have restarted, and this transaction may have had a WATCH before that"
 	errUnconfirmed refusal = tryAgain + "another node has not answered in time, and a WATCH could be lost without it"
 	errLeftOver    refusal = tryAgain + "this connection was watching a key in another slot: a WATCH needs its transaction's hash tag"
 	errManyWatches refusal = tryAgain + "too many of this node's connections are watching keys"
@@ -29,6 +33,8 @@ type watching struct {
 	// id is that of the WATCH in the server's ledger, for as long as tx lasts.
 	id uint64
 	tx *transaction
+	// heardAt is when a request last came while there was one.
+	heardAt atomic.Int64
 	// survey was asked for when surveyedBytes of the input had come, and so serves every transaction in them.
 	survey        *watches.Report
 	surveyedBytes uint64
@@ -64,9 +70,11 @@ func (c *conn) announceWatch(keys [][]byte) error {
 		return nil
 	}
 	key, first := c.watchKey(c.tx.partition), xxhash.Sum64(keys[0])|1
+	w.heardAt.Store(int64(c.backlog.arrived))
 	w.id, w.tx = c.server.watches.Open(watches.Watch{
 		Key: key, First: first, Roams: c.routing != nil && c.has(library.ForgetsWatches),
 		Abandoned: func() bool { return c.socket.HungUp() || c.departed() },
+		Quiet:     func() time.Duration { return poll.Now() - time.Duration(w.heardAt.Load()) },
 	}), c.tx
 	w.takeDisplaced(key)
 	if c.tx.astray = false; w.id == 0 {
@@ -76,13 +84,11 @@ func (c *conn) announceWatch(keys [][]byte) error {
 	if c.routing != nil || !w.transacted {
 		request = watches.Request{Claim: key, First: first}
 	}
-	switch report := c.askOfWatches(request); {
-	case report == nil:
-		return errUnconfirmed
-	case report.Met:
+	report, err := c.askOfWatches(request)
+	if err == nil && report.Met {
 		c.tx.obstacle = errHalfParted
 	}
-	return nil
+	return err
 }
 
 // keepWatchFor leaves a WATCH in the ledger until its EXEC has a reply. A client that gets none sends it again, by itself.
@@ -95,12 +101,17 @@ func (c *conn) keepWatchFor(s *shape) {
 		render = appendResult
 	}
 	s.render = func(out []byte, result *call.Result) []byte {
-		if c.socket.HungUp() || c.socket.Failed() || c.output.aborted.Load() {
-			c.server.watches.Lose(id)
-		} else {
-			c.server.watches.End(id)
-		}
+		c.answerWatch(id)
 		return render(out, result)
+	}
+}
+
+// answerWatch ends a WATCH whose EXEC has a reply, unless its client may have given up waiting for that.
+func (c *conn) answerWatch(id uint64) {
+	if c.socket.HungUp() || c.socket.Failed() || c.output.aborted.Load() || c.late() {
+		c.server.watches.Lose(id)
+	} else {
+		c.server.watches.End(id)
 	}
 }
 
@@ -125,8 +136,15 @@ func (c *conn) loseWatch() {
 // followWatch follows each request. Without cluster ports, READONLY and READWRITE are how ioredis shows that a map has
 // turned it from one node to another.
 func (c *conn) followWatch(spec *command.Spec) {
+	w := &c.watching
+	if w.id != 0 {
+		w.heardAt.Store(int64(c.backlog.arrived))
+	}
 	switch {
 	case spec == nil || c.inMulti():
+	case spec.Name == "exec" && w.id != 0 && w.tx != c.tx && len(w.tx.watches) > 0: // and so it has not run
+		c.answerWatch(w.id)
+		w.id, w.tx = 0, nil
 	case spec.Name == "quit":
 		c.tx = nil
 	case c.routing != nil || !c.mayPart():
@@ -134,7 +152,7 @@ func (c *conn) followWatch(spec *command.Spec) {
 		c.loseWatch()
 		c.tx.astray = true
 	case spec.Name == "readwrite":
-		c.watching.transacted = false
+		w.transacted = false
 	}
 	c.endWatch()
 }
@@ -171,7 +189,7 @@ func (w *watching) takeDisplaced(key watches.Key) (found bool) {
 }
 
 // seekWatch precedes a transaction, and returns an error if that may have been parted from its WATCH.
-func (c *conn) seekWatch(tx *transaction) error {
+func (c *conn) seekWatch(tx *transaction) (err error) {
 	w, r := &c.watching, c.routing
 	first := !w.transacted
 	if w.transacted = true; !c.mayPart() || len(tx.watches) > 0 || r == nil && !first {
@@ -183,24 +201,32 @@ func (c *conn) seekWatch(tx *transaction) error {
 	}
 	if r != nil && (w.survey == nil || r.ranBytes > w.surveyedBytes) {
 		w.surveyedBytes = r.readBytes
-		if w.survey = c.askOfWatches(watches.Request{Survey: true}); w.survey == nil {
-			return errUnconfirmed
+		if w.survey, err = c.askOfWatches(watches.Request{Survey: true}); err != nil {
+			return err
 		}
 	}
-	if r != nil && !w.survey.Suspect(key) {
-		return nil
+	report := w.survey
+	if r == nil || report.Suspect(key) {
+		report, err = c.askOfWatches(watches.Request{Claim: key})
 	}
-	switch report := c.askOfWatches(watches.Request{Claim: key}); {
-	case report == nil:
-		return errUnconfirmed
+	switch {
+	case err != nil:
+		return err
 	case report.Met:
 		return errParted
+	case first && report.Forgot(c.openFor()):
+		return errForgotten
 	}
 	return nil
 }
 
-// askOfWatches returns nil if the report does not come in time.
-func (c *conn) askOfWatches(request watches.Request) *watches.Report {
+func (c *conn) openFor() time.Duration { return time.Since(c.opened) }
+
+func (c *conn) askOfWatches(request watches.Request) (*watches.Report, error) {
+	if c.server.options.Backend.Founding() == 0 { // so it can ask nobody yet
+		return nil, refusal(tryAgain + session.ErrUnfounded.Error())
+	}
+	request.Age = c.openFor
 	var report atomic.Pointer[watches.Report]
 	c.server.options.Backend.AskOfWatches(request, func(r watches.Report) {
 		report.Store(&r)
@@ -209,7 +235,10 @@ func (c *conn) askOfWatches(request watches.Request) *watches.Report {
 	deadline := max(c.since()+c.server.limits.maxWaitTime, c.now+c.server.limits.passingTime)
 	defer c.wakeAt(deadline).Stop()
 	c.awaitInTime(func() bool { return report.Load() != nil || c.now >= deadline || c.output.aborted.Load() })
-	return report.Load()
+	if came := report.Load(); came != nil {
+		return came, nil
+	}
+	return nil, errUnconfirmed
 }
 
 // reportWatches tells the other nodes which transactions have ended, or they would take those for lost with this one.

@@ -10,14 +10,15 @@ import (
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/core/watches"
-	"github.com/homestead-db/homestead/internal/lab/knownbug"
+	"github.com/homestead-db/homestead/internal/sys/poll"
 )
 
-// A watchRegion joins some rigs' ledgers. Its time stands still, and a message takes none.
+// A watchRegion joins some rigs' ledgers. Its time passes only while a request is in doubt.
 type watchRegion struct {
 	mu    sync.Mutex
 	nodes []*watchNode
 	mail  []func()
+	now   time.Duration
 }
 
 type watchNode struct {
@@ -27,7 +28,7 @@ type watchNode struct {
 	exchange watches.Exchange
 }
 
-func (*watchNode) Now() time.Duration         { return 0 }
+func (n *watchNode) Now() time.Duration       { return n.region.now }
 func (*watchNode) Random() uint64             { return rand.Uint64() }
 func (n *watchNode) Watches() *watches.Ledger { return n.exchange.Ledger }
 
@@ -39,8 +40,16 @@ func (n *watchNode) AskOfWatches(request watches.Request, done func(watches.Repo
 	r := n.region
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	for n.exchange.Ask(request, done); len(r.mail) > 0; r.mail = r.mail[1:] {
-		r.mail[0]()
+	var report *watches.Report
+	for n.exchange.Ask(request, func(came watches.Report) { report = &came }); ; n.exchange.Tick() {
+		for ; len(r.mail) > 0; r.mail = r.mail[1:] {
+			r.mail[0]()
+		}
+		if report != nil {
+			done(*report)
+			return
+		}
+		r.now += watches.DoubtTime / 2
 	}
 }
 
@@ -69,12 +78,13 @@ var (
 func TestATransactionThatAMapHasPartedFromItsWatchIsRefused(t *testing.T) {
 	nodes := startWatchRegion(t)
 	here, there := nodes[0].dialNamed("ioredis"), nodes[1].dialNamed("ioredis")
+	another := nodes[0].dialNamed("ioredis")
 	there.play(setBRuns)
 	here.play("WATCH b -> OK")
 	there.play(setBParted + setBParted + multi("SET c 1") + " -> [OK]")
 	nodes[1].backend.turn(0, 2, 2, topology.Turning) // so that it would pass the transaction on
 	there.play(setBParted)
-	nodes[0].dialNamed("ioredis").play(setBRuns) // which is another client
+	another.play(setBRuns)
 	nodes[1].anyKey.dialNamed("ioredis").play(setBRuns)
 	nodes[1].dialNamed("redis-py").play(setBRuns)
 
@@ -148,19 +158,45 @@ func TestBeforeFormat7ATransactionIsNotPassedOnToAKeptSlot(t *testing.T) {
 	r.dialNamed("ioredis").play(setBParted)
 }
 
-// The node sees the same as if a second client had come, with a transaction that needs no WATCH.
 func TestATransactionIsRefusedIfOnlyItsClientKnowsOfABrokenConnection(t *testing.T) {
+	nodes := startWatchRegion(t)
+	nodes[0].anyKey.dialNamed("ioredis").play("WATCH b -> OK")
+	nodes[0].dialNamed("redis-py").play("WATCH b -> OK")
+	for _, node := range nodes {
+		node.anyKey.dialNamed("ioredis").play(setBParted + "WATCH b -> OK\n" + setBRuns)
+		node.dialNamed("redis-py").play(setBParted + "WATCH b -> OK\n" + setBRuns)
+	}
+}
+
+func TestAWatchIsLostIfItsExecIsRefusedAfterAPause(t *testing.T) {
 	port := startWatchRegion(t)[0].anyKey
-	port.dialNamed("ioredis").play("WATCH b -> OK")
 	p := port.dialNamed("ioredis")
-	p.send("MULTI", "SET b 1", "EXEC")
-	p.expect("OK", "QUEUED")
-	reply := p.receive().String()
-	knownbug.Expect(t, "ioredis-runs-unguarded-at-a-stop", func(t testing.TB) {
-		if reply == "[OK]" {
-			t.Error("it ran")
-		}
-	})
+	p.play("WATCH b -> OK\nMULTI -> OK\nSET b 1 -> QUEUED")
+	_, err := p.Write([]byte("EX"))
+	must(t, err)
+	port.awaitConn("it is amid the request", func(c *conn) bool { return c.midRequest.Load() })
+	port.pulse.resumed.Store(int64(poll.Now()))
+	_, err = p.Write([]byte("EC\r\n"))
+	must(t, err)
+	p.expect("-TRYAGAIN: …paused…")
+	port.dialNamed("ioredis").play(setBParted)
+}
+
+func TestAFirstTransactionIsRefusedIfTheWholeRegionHasRestarted(t *testing.T) {
+	nodes := startWatchRegion(t)
+	restart := func(i int) {
+		n := nodes[i].options.Backend.(*watchNode)
+		n.region.mu.Lock()
+		defer n.region.mu.Unlock()
+		n.exchange.Forgetful = true
+	}
+	restart(0)
+	nodes[0].dialNamed("ioredis").play(setBRuns)
+	restart(1)
+	for _, port := range []*rig{nodes[0].rig, nodes[0].anyKey} {
+		port.dialNamed("ioredis").play(setB + " -> -TRYAGAIN: …restarted…\n" + setBRuns)
+		port.dialNamed("go-redis").play(setBRuns)
+	}
 }
 
 func TestAWatchIsLostWithTheReplyToItsExec(t *testing.T) {
