@@ -204,11 +204,16 @@ func (k *task) pipeline(ctx context.Context) error {
 	return err
 }
 
+// load sends a long pipeline. All of them together may be seconds of work, and a node then refuses a part of each.
+// So it counts as a batch when that many of its writes have been confirmed.
 func (k *task) load(ctx context.Context) error {
-	outcomes, err := k.exchange(ctx, batch{Commands: slices.Repeat([][]string{{"INCR", k.key(k.tags[0]) + ":count"}}, 2000)})
+	const writes = 2000
+	outcomes, err := k.exchange(ctx, batch{Commands: slices.Repeat([][]string{{"INCR", k.key(k.tags[0]) + ":count"}}, writes)})
 	for _, outcome := range outcomes {
 		if outcome == succeeded {
-			k.bulk.least++
+			if k.bulk.least++; k.bulk.least%writes == 0 {
+				k.confirmed.Add(1)
+			}
 		}
 		if outcome != refused {
 			k.bulk.most++

@@ -41,6 +41,11 @@ func TestPlannedStepsRepeatReorderAndUnguardNothing(t *testing.T) {
 			}
 		}
 	}
+	t.Cleanup(func() {
+		if t.Failed() {
+			t.Logf("the last step: %v", all.errors())
+		}
+	})
 	aims := []int{0, 1, 2}
 	someAims := aims[1:2]
 	if *everyStep {
