@@ -8,6 +8,8 @@
 
 **Cost.** One more refusal at most.
 
-**Left.** After 15 s, another caller's transaction of the same kind can still have taken that place.
+**Later.** After 15 s, another caller's transaction of the same kind could still have taken that place, as a model showed with `clients/further_watch_hides_a_lost_one.py`. Now a connection that was opened within 15 s of the loss has its first transaction refused in any case. A `WATCH` also counts as begun again only if it has all the same keys. The test is `TestNobodyUsesUpALostWatchBeforeItsClientsNextConnection`.
+
+**Left.** The same for a client that took over 15 s to connect, or whose callers share the new connection.
 
 **Tests.** `TestAnotherWatchDoesNotUseUpALostOne` and `clients/rivals_watch_uses_up_a_lost_one.py`.

@@ -94,14 +94,23 @@ func (c *crew) awaitProgress(t *testing.T) {
 		before = append(before, k.confirmed.Load())
 	}
 	for i, k := range c.tasks {
-		await(t, k.name+" to go on", func() bool { return k.confirmed.Load() > before[i] })
+		k.await(t, "go on", func() bool { return k.confirmed.Load() > before[i] })
 	}
 }
 
 func (c *crew) stop(t *testing.T) {
 	c.stopped.Store(true)
 	for _, k := range c.tasks {
-		await(t, k.name+" to end", func() bool { return !k.busy.Load() })
+		k.await(t, "end", func() bool { return !k.busy.Load() })
+	}
+}
+
+// await allows for redis-py's cluster client, which sends a pipeline that has met a closed connection one write at a time.
+func (k *task) await(t *testing.T, what string, holds func() bool) {
+	if strings.HasPrefix(k.name, "redis-py-cluster-bulk") {
+		awaitWithin(t, bulkWrites*time.Second/2, k.name+" to "+what, holds)
+	} else {
+		await(t, k.name+" to "+what, holds)
 	}
 }
 
@@ -204,14 +213,15 @@ func (k *task) pipeline(ctx context.Context) error {
 	return err
 }
 
+const bulkWrites = 2000
+
 // load sends a long pipeline. All of them together may be seconds of work, and a node then refuses a part of each.
 // So it counts as a batch when that many of its writes have been confirmed.
 func (k *task) load(ctx context.Context) error {
-	const writes = 2000
-	outcomes, err := k.exchange(ctx, batch{Commands: slices.Repeat([][]string{{"INCR", k.key(k.tags[0]) + ":count"}}, writes)})
+	outcomes, err := k.exchange(ctx, batch{Commands: slices.Repeat([][]string{{"INCR", k.key(k.tags[0]) + ":count"}}, bulkWrites)})
 	for _, outcome := range outcomes {
 		if outcome == succeeded {
-			if k.bulk.least++; k.bulk.least%writes == 0 {
+			if k.bulk.least++; k.bulk.least%bulkWrites == 0 {
 				k.confirmed.Add(1)
 			}
 		}

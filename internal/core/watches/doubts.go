@@ -55,26 +55,3 @@ func (l *Ledger) hearGateway(list List, now time.Duration) {
 func (l *Ledger) sweepGateways(now time.Duration) {
 	maps.DeleteFunc(l.gateways, func(_ uint64, g gateway) bool { return now-g.heardAt >= Memory })
 }
-
-// doubts reports whether a transaction may be that of an open WATCH.
-func (l *Ledger) doubts(claim Entry, now time.Duration) bool {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	var all []*suspicion
-	for _, w := range l.open {
-		if !claim.mayFollow(w.Key, w.First) {
-			continue
-		}
-		if quiet := w.Quiet(); quiet >= claim.Age {
-			all = append(all, w.doubt.raise(quiet, now))
-		}
-	}
-	for _, g := range l.gateways {
-		for _, e := range g.open {
-			if quiet := e.Age + now - g.heardAt; claim.mayFollow(e.Key, e.First) && quiet >= claim.Age {
-				all = append(all, g.doubts[e.ID].raise(quiet, now))
-			}
-		}
-	}
-	return refuses(all, claim, now)
-}

@@ -20,11 +20,6 @@ type Entry struct {
 	Lost bool
 }
 
-// mayFollow reports whether a claim's transaction could be the rest of one that began with some WATCH.
-func (e *Entry) mayFollow(key Key, first uint64) bool {
-	return e.Key == key && (e.First == 0 || e.First != first)
-}
-
 // Code implements wire.Value.
 func (e *Entry) Code(c *wire.Codec) {
 	wire.Int(c, &e.ID)
@@ -45,7 +40,7 @@ type Question struct {
 	List
 	// Survey asks for the Suspects.
 	Survey bool
-	Claims []Entry
+	Claims []Claim
 	// Last says that the sender is stopping, and will answer no more.
 	Last bool
 	// Gateway says that the sender is one, and so is never asked.
@@ -60,7 +55,10 @@ func (m *Question) Code(c *wire.Codec) {
 	c.Bool(&m.Survey)
 	c.Bool(&m.Last)
 	c.Bool(&m.Gateway)
-	wire.Slice(c, &m.Claims, MaxOpen, (*Entry).Code)
+	wire.Slice(c, &m.Claims, MaxOpen, func(claim *Claim, c *wire.Codec) {
+		claim.Code(c)
+		c.Bool(&claim.Opening)
+	})
 }
 
 // An Answer is for the Question with some run and serial.
@@ -93,8 +91,9 @@ type Request struct {
 	Claim Key
 	// First is that of the transaction's own WATCH, if it has one.
 	First uint64
-	// Age returns that of a claim's connection.
-	Age func() time.Duration
+	// Age returns that of its connection, and Opening is as in a Claim.
+	Age     func() time.Duration
+	Opening bool
 	// Last says that all of this node's connections have ended for good, so that nobody need wait for it again.
 	Last bool
 }
@@ -104,13 +103,15 @@ type Report struct {
 	// Suspects are in order, and must not be changed.
 	Suspects []Bucket
 	Met      bool
+	// Alone says that there are nodes to ask, and none has answered.
+	Alone bool
 	// Restarted, unless zero, is how long ago the first came back of nodes that had all forgotten their WATCHes.
 	Restarted time.Duration
 }
 
 // Forgot reports whether a connection of some age may stand in for one whose WATCH the whole region has forgotten.
 func (r *Report) Forgot(age time.Duration) bool {
-	return r.Restarted != 0 && (r.Restarted-age).Abs() < RefusalTime
+	return r.Restarted != 0 && replaces(age, r.Restarted)
 }
 
 // Suspect reports whether a survey has found a key worth a claim.
@@ -182,6 +183,8 @@ type round struct {
 	restarts []time.Duration
 }
 
+func (r *round) alone() bool { return len(r.restarts) == 0 && len(r.awaited) > 0 }
+
 func (r *round) take(a *Answer) {
 	r.suspects, r.met, r.doubted = append(r.suspects, a.Suspects...), append(r.met, a.Met...), append(r.doubted, a.Doubted...)
 }
@@ -243,13 +246,7 @@ func (e *Exchange) answer(q *Question, fromAfar bool) *Answer {
 	if q.Survey {
 		a.Suspects = l.suspects(now)
 	}
-	for _, claim := range q.Claims {
-		if l.meets(claim, fromAfar, now) {
-			a.Met = append(a.Met, claim.ID)
-		} else if l.doubts(claim, now) {
-			a.Doubted = append(a.Doubted, claim.ID)
-		}
-	}
+	a.Met, a.Doubted = l.judge(q.Claims, fromAfar, now)
 	return a
 }
 
@@ -267,7 +264,8 @@ func (e *Exchange) advance() {
 				e.Env.Send(id, r.question)
 			}
 		}
-		if slices.ContainsFunc(r.awaited, func(id topology.NodeID) bool { return e.Up(id) && !slices.Contains(e.silent, id) }) {
+		worthWaitingFor := func(id topology.NodeID) bool { return e.Up(id) && !slices.Contains(e.silent, id) }
+		if slices.ContainsFunc(r.awaited, worthWaitingFor) || r.alone() && r.asks == 1 { // as some may be back
 			return
 		}
 		e.end()
@@ -285,7 +283,7 @@ func (e *Exchange) begin() {
 func (r *round) ask(q Question) *Question {
 	for _, w := range r.waiters {
 		if q.Survey = q.Survey || w.Survey; w.Claim != 0 {
-			q.Claims = append(q.Claims, Entry{ID: w.id, Key: w.Claim, First: w.First, Age: w.Age()})
+			q.Claims = append(q.Claims, Claim{Entry{ID: w.id, Key: w.Claim, First: w.First, Age: w.Age()}, w.Opening})
 		}
 	}
 	return &q
@@ -297,17 +295,21 @@ func (e *Exchange) end() {
 	for _, id := range r.awaited {
 		e.Ledger.loseUnless(id, 0)
 	}
+	alone := r.alone()
 	own := e.answer(r.ask(Question{}), false) // with the ages of this moment
 	if r.take(own); !e.Gateway {
 		r.restarts = append(r.restarts, own.Restarted)
 	}
 	slices.Sort(r.suspects)
-	report := Report{Suspects: r.suspects}
+	slices.Sort(r.met)
+	slices.Sort(r.doubted)
+	report := Report{Suspects: r.suspects, Alone: alone}
 	if len(r.restarts) > 0 && !slices.Contains(r.restarts, 0) {
 		report.Restarted = slices.Max(r.restarts)
 	}
 	for _, w := range r.waiters {
-		met, doubted := slices.Contains(r.met, w.id), slices.Contains(r.doubted, w.id)
+		_, met := slices.BinarySearch(r.met, w.id)
+		_, doubted := slices.BinarySearch(r.doubted, w.id)
 		if report.Met = met || doubted; doubted && !met && e.Env.Now()-w.since < DoubtTime {
 			e.doubted = append(e.doubted, w)
 		} else {

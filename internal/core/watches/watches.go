@@ -42,7 +42,7 @@ func (k Key) Bucket() Bucket { return Bucket(k % buckets) }
 // A Watch is one that this node has taken.
 type Watch struct {
 	Key Key
-	// First is a digest of the first key that it watches. A transaction that starts with the same has been begun again.
+	// First is a digest of the keys that it began with. A transaction that starts with the same has been begun again.
 	// One that starts with another may be going on without it.
 	First uint64
 	// Roams says that its client may send the transaction to another node, although the connection is sound.
@@ -253,49 +253,6 @@ func (l *Ledger) suspects(now time.Duration) (all []Bucket) {
 	}
 	slices.Sort(all)
 	return slices.Compact(all)
-}
-
-// meets reports whether a transaction may be that of some WATCH. Asking again changes nothing.
-func (l *Ledger) meets(claim Entry, fromAfar bool, now time.Duration) bool {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	var all []*suspicion
-	for id, w := range l.open {
-		switch {
-		case w.Key != claim.Key:
-		case w.Abandoned():
-			l.loseOwn(id)
-		case w.Roams && fromAfar && claim.First == 0: // as a further WATCH is redirected here
-			all = append(all, &w.suspicion)
-		}
-	}
-	for _, losses := range l.lost {
-		for _, s := range losses {
-			if claim.mayFollow(s.Key, s.First) {
-				all = append(all, &s.suspicion)
-			}
-		}
-	}
-	return refuses(all, claim, now)
-}
-
-// refuses reports whether any of some suspicions stands in a transaction's way.
-func refuses(all []*suspicion, claim Entry, now time.Duration) bool {
-	place := func(s *suspicion) *uint64 {
-		if claim.First != 0 {
-			return &s.watchedClaim
-		}
-		return &s.claim
-	}
-	met := slices.ContainsFunc(all, func(s *suspicion) bool { return *place(s) == claim.ID })
-	recent := false
-	for _, s := range all {
-		if s.begin(now); !met && *place(s) == 0 {
-			*place(s), met = claim.ID, true
-		}
-		recent = recent || now-s.since < RefusalTime
-	}
-	return met || recent
 }
 
 // tellers returns the nodes with which some WATCH would be lost.

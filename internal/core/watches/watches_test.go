@@ -218,3 +218,42 @@ func TestAYoungerConnectionWaitsForAWatchToBeHeardFrom(t *testing.T) {
 		}
 	}
 }
+
+func TestNobodyUsesUpALostWatchBeforeItsClientsNextConnection(t *testing.T) {
+	for _, first := range []uint64{0, 3} {
+		r := newRegion(1)
+		r.nodes[0].Ledger.Lose(r.nodes[0].watch(7, false))
+		next := Request{Claim: 7, First: first, Age: r.since(r.now), Opening: true}
+		r.nodes[1].ask(Request{Claim: 7, First: first})
+		if r.run(2 * RefusalTime); !r.nodes[1].ask(next).Met {
+			t.Error("its own transaction runs")
+		}
+		if next.Age = r.since(r.now); r.nodes[1].ask(next).Met {
+			t.Error("a much later connection is refused")
+		}
+	}
+}
+
+func TestAQuestionTakesOnePassOverTheLedger(t *testing.T) {
+	l, looks := NewLedger(1), 0
+	l.Open(Watch{Key: 7, Abandoned: func() bool { looks++; return false }, Quiet: func() time.Duration { return 0 }})
+	if l.judge(slices.Repeat([]Claim{{Entry: Entry{ID: 1, Key: 7}}}, 100), true, 0); looks != 1 {
+		t.Errorf("it took %d", looks)
+	}
+}
+
+func TestANodeIsAloneOnlyIfNoOtherAnswers(t *testing.T) {
+	r := newRegion(1)
+	for _, n := range r.nodes[1:] {
+		if r.nodes[0].ask(Request{}).Alone {
+			t.Error("it is alone too soon")
+		}
+		n.still, n.down = true, true
+	}
+	if !r.nodes[0].ask(Request{}).Alone {
+		t.Error("it is not alone")
+	}
+	if r.nodes[1].still = false; r.nodes[0].ask(Request{}).Alone {
+		t.Error("a node that is still taken for down gets no time to answer")
+	}
+}

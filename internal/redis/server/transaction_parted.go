@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync/atomic"
@@ -13,6 +14,7 @@ import (
 	"github.com/homestead-db/homestead/internal/core/watches"
 	"github.com/homestead-db/homestead/internal/redis/command"
 	"github.com/homestead-db/homestead/internal/redis/library"
+	"github.com/homestead-db/homestead/internal/redis/redirect"
 	"github.com/homestead-db/homestead/internal/redis/session"
 	"github.com/homestead-db/homestead/internal/sys/poll"
 )
@@ -69,7 +71,7 @@ func (c *conn) announceWatch(keys [][]byte) error {
 	if c.endWatch(); !c.mayPart() || w.id != 0 {
 		return nil
 	}
-	key, first := c.watchKey(c.tx.partition), xxhash.Sum64(keys[0])|1
+	key, first := c.watchKey(c.tx.partition), redirect.Digest(keys)|1
 	w.heardAt.Store(int64(c.backlog.arrived))
 	w.id, w.tx = c.server.watches.Open(watches.Watch{
 		Key: key, First: first, Roams: c.routing != nil && c.has(library.ForgetsWatches),
@@ -82,13 +84,31 @@ func (c *conn) announceWatch(keys [][]byte) error {
 	}
 	var request watches.Request
 	if c.routing != nil || !w.transacted {
-		request = watches.Request{Claim: key, First: first}
+		request = watches.Request{Claim: key, First: first, Opening: !w.transacted}
 	}
 	report, err := c.askOfWatches(request)
-	if err == nil && report.Met {
+	switch {
+	case err != nil:
+		return err
+	case report.Alone && c.server.options.Self.ID != 0: // a gateway's client has no other door
+		return errUnconfirmed
+	case report.Met:
 		c.tx.obstacle = errHalfParted
+	case !w.transacted:
+		c.tx.obstacle = cmp.Or(c.tx.obstacle, c.unvouched(report))
 	}
-	return err
+	return nil
+}
+
+// unvouched returns the error for a connection's first transaction, if nobody who answered would know of an earlier WATCH.
+func (c *conn) unvouched(report *watches.Report) error {
+	switch {
+	case report.Alone:
+		return errUnconfirmed
+	case report.Forgot(c.openFor()):
+		return errForgotten
+	}
+	return nil
 }
 
 // keepWatchFor leaves a WATCH in the ledger until its EXEC has a reply. A client that gets none sends it again, by itself.
@@ -199,23 +219,23 @@ func (c *conn) seekWatch(tx *transaction) (err error) {
 	if w.takeDisplaced(key) {
 		return errParted
 	}
-	if r != nil && (w.survey == nil || r.ranBytes > w.surveyedBytes) {
+	if !first && (w.survey == nil || r.ranBytes > w.surveyedBytes) {
 		w.surveyedBytes = r.readBytes
 		if w.survey, err = c.askOfWatches(watches.Request{Survey: true}); err != nil {
 			return err
 		}
 	}
 	report := w.survey
-	if r == nil || report.Suspect(key) {
-		report, err = c.askOfWatches(watches.Request{Claim: key})
+	if first || report.Suspect(key) {
+		report, err = c.askOfWatches(watches.Request{Claim: key, Opening: first})
 	}
 	switch {
 	case err != nil:
 		return err
 	case report.Met:
 		return errParted
-	case first && report.Forgot(c.openFor()):
-		return errForgotten
+	case first:
+		return c.unvouched(report)
 	}
 	return nil
 }

@@ -19,6 +19,7 @@ type watchRegion struct {
 	nodes []*watchNode
 	mail  []func()
 	now   time.Duration
+	cut   bool
 }
 
 type watchNode struct {
@@ -33,7 +34,9 @@ func (*watchNode) Random() uint64             { return rand.Uint64() }
 func (n *watchNode) Watches() *watches.Ledger { return n.exchange.Ledger }
 
 func (n *watchNode) Send(to topology.NodeID, message wire.Value) {
-	n.region.mail = append(n.region.mail, func() { n.region.nodes[to].exchange.Receive(n.id, message) })
+	if !n.region.cut {
+		n.region.mail = append(n.region.mail, func() { n.region.nodes[to].exchange.Receive(n.id, message) })
+	}
 }
 
 func (n *watchNode) AskOfWatches(request watches.Request, done func(watches.Report)) {
@@ -199,6 +202,15 @@ func TestAFirstTransactionIsRefusedIfTheWholeRegionHasRestarted(t *testing.T) {
 	}
 }
 
+func TestANodeThatIsCutOffTakesNoWatchAndNoFirstTransaction(t *testing.T) {
+	node := startWatchRegion(t)[0]
+	region := node.options.Backend.(*watchNode).region
+	region.mu.Lock()
+	region.cut = true
+	region.mu.Unlock()
+	node.anyKey.dialNamed("ioredis").play(setB + " -> -TRYAGAIN: …not answered…\n" + setBRuns + "WATCH b -> -TRYAGAIN: …not answered…")
+}
+
 func TestAWatchIsLostWithTheReplyToItsExec(t *testing.T) {
 	nodes := startWatchRegion(t)
 	p := nodes[0].dialNamed("redis-py")
@@ -218,4 +230,5 @@ func TestASecondWatchHidesNoLostOne(t *testing.T) {
 	must(t, p.Close())
 	eventually(t, "it has ended", func() bool { return len(nodes[0].connections()) == 0 })
 	nodes[1].dialNamed("ioredis").play("WATCH {b}2 -> OK\n" + setB + " -> -TRYAGAIN: …earlier WATCH…\nWATCH b -> OK\nWATCH {b}2 -> OK\n" + setBRuns)
+	nodes[1].dialNamed("ioredis").play("WATCH b {b}2 -> OK\n" + setB + " -> -TRYAGAIN: …earlier WATCH…")
 }
