@@ -160,6 +160,7 @@ func (c *conn) followWatch(spec *command.Spec) {
 	if w.id != 0 {
 		w.heardAt.Store(int64(c.backlog.arrived))
 	}
+	w.transacted = w.transacted || spec != nil && spec.Name == "exec"
 	switch {
 	case spec == nil || c.inMulti():
 	case spec.Name == "exec" && w.id != 0 && w.tx != c.tx && len(w.tx.watches) > 0: // and so it has not run
@@ -212,7 +213,7 @@ func (w *watching) takeDisplaced(key watches.Key) (found bool) {
 func (c *conn) seekWatch(tx *transaction) (err error) {
 	w, r := &c.watching, c.routing
 	first := !w.transacted
-	if w.transacted = true; !c.mayPart() || len(tx.watches) > 0 || r == nil && !first {
+	if !c.mayPart() || len(tx.watches) > 0 || r == nil && !first {
 		return nil
 	}
 	key := c.watchKey(tx.partition)

@@ -198,6 +198,7 @@ func TestAFirstTransactionIsRefusedIfTheWholeRegionHasRestarted(t *testing.T) {
 	restart(1)
 	for _, port := range []*rig{nodes[0].rig, nodes[0].anyKey} {
 		port.dialNamed("ioredis").play(setB + " -> -TRYAGAIN: …restarted…\n" + setBRuns)
+		port.dialNamed("ioredis").play("WATCH b -> OK\n" + setB + " -> -TRYAGAIN: …restarted…\nWATCH b -> OK\n" + setBRuns)
 		port.dialNamed("go-redis").play(setBRuns)
 	}
 }
