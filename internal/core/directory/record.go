@@ -126,14 +126,27 @@ func (r *Record) Code(c *wire.Codec) {
 	})
 	codeVersion(c, &r.Format)
 	if c.Since(5) {
-		c.Bool(&r.Drained)
+		r.codeFlags(c)
 	}
 	if c.Since(regionsSince) {
 		r.Membership.Code(c)
 	}
-	if c.Since(watchesSince) {
-		c.Bool(&r.Watched)
+}
+
+// codeFlags has Drained and Watched share a byte.
+func (r *Record) codeFlags(c *wire.Codec) {
+	const drained, watched = 1, 2
+	var flags uint8
+	if r.Drained {
+		flags |= drained
 	}
+	if r.Watched && c.Since(watchesSince) {
+		flags |= watched
+	}
+	if wire.Int(c, &flags); c.Decoding() {
+		r.Drained, r.Watched = flags&drained != 0, flags&watched != 0
+	}
+	c.Require(flags <= drained || flags <= drained|watched && c.Since(watchesSince))
 }
 
 // codeVersion codes what nodes read. Those that go on from version 1 all read 2.
