@@ -1,9 +1,21 @@
-# Restoring one user undoes a debit, and not its credit
+# Restoring one user undid a debit, and not its credit
 
-**Found by** a model, listing the manual's warnings. **Open.** No fix has been tried.
+**Found by** a model, listing the manual's warnings.
 
-A buyer who is restored to before a payment gets the money back, and the seller keeps it too.
+**The problem.** A buyer who was restored to before a payment got the money back, and the seller kept it too. A seller who was restored lost it. Both restores reported success.
 
-A send is any command, so the store knows neither its inverse nor which key paid for it. To take the seller back too would undo other buyers' payments. To refuse every user who has sent something since would refuse most restores.
+**The cause.** A restore of chosen users never looked at their sends.
 
-**Test.** `TestRestoringOneUserKeepsTheTotalOfTheirSends`, which is expected to fail.
+**The fix.** A send is any command, so the store knows neither its inverse nor which key paid for it. To take the seller back too would undo other buyers' payments. So the restore leaves such a user alone, names them, and fails, unless it is given `--break-sends`.
+
+A sender already had a counter. Now a receiver's advances too. The write that restores or fences a user has their home compare that with the backup's, so no send can come in between.
+
+v0.7.0 advances no receiver's counter, and knows no such step. So if the backup's copy or the cluster is in format 6, the restore first captures the chosen users, as an export does, and compares all their records of sends.
+
+**What was not built.** The home could compare the records that a receiver keeps for each sender, in any format. Those are sorted by a hash, so that would scan a whole slot for each user. The backup's later log could tell too, but it may end before the send.
+
+**The cost.** Each delivery writes one more small record, and each receiver keeps one. A user with later sends needs the flag even for keys that no send has touched, or when both sides are chosen. In another cluster, so does any user whose sends that cluster never had. A moment in format 6 takes a reading of the chosen users' shards.
+
+**What is left.** Before `finish-upgrade`, a send that comes between the capture and the user's write goes unnoticed.
+
+**Tests.** `TestRestoringOneUserKeepsTheTotalOfTheirSends`, `TestADigestOfSendsChangesWithEachInFormat6`, and `restore/restored_buyer_gets_money_back.py`, also with `--old`.

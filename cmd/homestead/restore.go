@@ -25,7 +25,8 @@ has ended. If it is interrupted, the same command goes on.
 
 With either, the chosen keys are written into the cluster as new writes, each
 user's at once. A user who has any of them now is left alone, unless --replace
-is given. That makes the user's chosen keys exactly what they were.
+is given. That makes the user's chosen keys exactly what they were. One who has
+made or received a send since is left alone too, unless --break-sends is given.
 
 It reads the backup once before it writes, so a damaged one changes nothing.
 A user who has been erased since the moment is never restored.`,
@@ -83,7 +84,7 @@ A user who has been erased since the moment is never restored.`,
 }
 
 func addBreakSendsFlag(cmd *cobra.Command, allowed *bool) {
-	cmd.Flags().BoolVar(allowed, "break-sends", false, "with --at end, go on although some sends lose the writes that made them, or never run")
+	cmd.Flags().BoolVar(allowed, "break-sends", false, "go on although that parts some sends from the writes that made them")
 }
 
 func adviseOnSends(err error) error {
@@ -114,6 +115,10 @@ func reportRestore(cmd *cobra.Command, r restore.Result) error {
 	}
 	if r.HadNote {
 		err = errors.Join(err, fmt.Errorf("left out partition %q; unless a client made it, the cluster was itself being filled at that moment, and lacked some keys", restore.NoteKey))
+	}
+	if r.WithSends > 0 {
+		err = errors.Join(err, fmt.Errorf("left %d partitions alone, such as %.64q, as they have made or received other sends than at that moment, whose other sides would stand: "+
+			"if those touch no chosen key, or you will settle them yourself, add --break-sends", r.WithSends, r.SendsExample))
 	}
 	if r.Exist > 0 {
 		err = errors.Join(err, fmt.Errorf("left %d partitions alone, such as %.64q, as they have some of the chosen keys, or are half restored: add --replace, or narrow the choice with --match", r.Exist, r.Example))

@@ -40,11 +40,12 @@ func (w world) awaitVerdict(succeeds bool, text string) {
 }
 
 func TestAWholeRestoreKeepsClientsAway(t *testing.T) {
-	const key = "balance:{a}" // of the second shard
+	const key, halfWritten = "balance:{a}", "{d}" // of the second shard
 	dir := t.TempDir()
 	url := "file://" + dir
 	old := startWith(t, dev.Options{Shards: 2, Workload: twoNearRegions()})
 	old.surely(usWest, "SET", key, "old")
+	old.surely(usWest, "SET", halfWritten, "old")
 	for i := range 3 {
 		old.surely(usWest, "SET", fmt.Sprint(key, i), noise.Of(key, 90_000))
 	}
@@ -74,15 +75,21 @@ func TestAWholeRestoreKeepsClientsAway(t *testing.T) {
 	w.awaitVerdict(true, "is healthy")
 
 	w.surely(usWest, "DEL", key, key+"0", key+"1", key+"2")
+	w.surely(usWest, "DEL", halfWritten)
 	w.awaitText("0", func() string { return fmt.Sprint(w.do(usWest, "DBSIZE").Val()) })
 	w.expectTool(true, "not finished", append(restore, "--shards", "0")...)
+	w.surely(usWest, "HS.LOAD", halfWritten, 1, 0, "fence", "")
 	w.surely(usWest, "HS.FENCE", "OFF")
 	w.surely(usWest, "SET", key, "confirmed")
 	w.expectTool(false, "only fills an empty one", restore...)
+	addMissing := append(restore, "--match", "*", "--other-cluster")
+	w.expectTool(false, `left 1 partitions alone, such as "a"`, addMissing...)
+	w.expectAll(usWest, "strong", "old", halfWritten)
 	w.expectTool(true, "confirmed", "export", "--addr", w.addrIn(usWest))
 	w.awaitText("[confirmed]", read)
 
 	w.surely(usWest, "HS.LOAD", key, 1, 0, "fence", "*")
+	w.expectTool(false, "left 2 partitions alone", addMissing...) // as that fence is not a whole restore's
 	w.awaitVerdict(false, `the clients of partition "a"`)
 	w.awaitVerdict(false, "the same --match") // or else its other keys would go back too
 }

@@ -144,3 +144,37 @@ func TestARestoreLiftsAFenceAlthoughItsKeysHaveExpired(t *testing.T) {
 		}
 	}
 }
+
+func TestRestoringOneUserKeepsTheTotalOfTheirSends(t *testing.T) {
+	url := "file://" + filepath.Join(t.TempDir(), "backups")
+	w := startWith(t, dev.Options{Shards: 1, Workload: twoNearRegions()})
+	balances := func() (all string) {
+		for _, tag := range []string{"{ann}", "{bob}", "{large}"} {
+			all += w.strongly(usWest, tag, []any{"GET", tag})
+		}
+		return all
+	}
+	pay := func(from, id string) {
+		w.surely(usWest, "HS.DO", from, "ONCE", id, "RUN", 3, "DECRBY", from, 5, 4, "HS.SEND", "INCRBY", "{bob}", 5)
+	}
+	for i := range 7 { // which take several writes to restore
+		w.surely(usWest, "SET", fmt.Sprint("{large}", i), make([]byte, 1<<20))
+	}
+	pay("{ann}", "first")
+	w.awaitText("[-5][5][<nil>]", balances)
+	w.expectTool(true, "has every write", "backup", "create", "--to", url, "--addr", w.addrIn(usWest))
+	restore := []string{"restore", "--from", url, "--addr", w.addrIn(usWest), "--replace"}
+	w.expectTool(true, "of 2 partitions", append(restore, "--partition", "ann", "--partition", "bob")...)
+
+	pay("{ann}", "second")
+	pay("{large}", "first")
+	w.awaitText("[-10][15][-5]", balances)
+	for _, tag := range []string{"ann", "bob", "large"} {
+		w.expectTool(false, "add --break-sends", append(restore, "--partition", tag)...)
+	}
+	if got := balances(); got != "[-10][15][-5]" {
+		t.Errorf("restores that were refused have left %s", got)
+	}
+	w.expectTool(true, "of 3 partitions", append(restore, "--match", "*", "--break-sends")...)
+	w.awaitText("[-5][5][<nil>]", balances)
+}

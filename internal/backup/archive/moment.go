@@ -190,3 +190,8 @@ func (m *Moment) Fixed(ctx context.Context, shard topology.Shard, reading string
 
 // Cursor returns one from which a shard's stream has every write that the moment lacks, and some that it has.
 func (m *Moment) Cursor(shard topology.Shard) stream.Cursor { return m.generations[shard].Copy.Cursor }
+
+// BeganInFormat6 reports whether any of its copies did.
+func (m *Moment) BeganInFormat6() bool {
+	return slices.ContainsFunc(m.ShardsRead(), func(s topology.Shard) bool { return m.generations[s].Copy.Erasures == 0 })
+}

@@ -46,6 +46,9 @@ func (j *job) restoreChosen(ctx context.Context, a *archive.Archive) error {
 			return err
 		}
 	}
+	if err := j.captureSends(ctx); err != nil {
+		return err
+	}
 	err := j.pass(ctx, "restoring", shards, func(ctx context.Context, shard topology.Shard) error {
 		s := j.newSender(ctx)
 		err := j.moment.Each(ctx, shard, func(p *archive.Partition) error {
@@ -53,6 +56,9 @@ func (j *job) restoreChosen(ctx context.Context, a *archive.Archive) error {
 			if j.count(func(r *Result) { r.Lost += int64(u.Lost) }); p.Fenced() {
 				j.count(func(r *Result) { r.notePartial(p) })
 			} else if u.Keys > 0 || j.hasOnlyExpired(p) {
+				if j.hasOtherSends(p) {
+					return j.settle(u, errOtherSends)
+				}
 				region, _ := j.moment.Home(p)
 				return s.replace(j.serverFor(region), u)
 			} else if p.Erased {
@@ -62,7 +68,7 @@ func (j *job) restoreChosen(ctx context.Context, a *archive.Archive) error {
 		})
 		return cmp.Or(err, s.flush())
 	})
-	if r := &j.result; err == nil && r.Users+r.Erased+r.Exist+r.Partial+r.Lost == 0 {
+	if r := &j.result; err == nil && r.Users+r.Erased+r.Exist+r.WithSends+r.Partial+r.Lost == 0 {
 		return errNoMatch
 	}
 	return err
@@ -102,15 +108,15 @@ func (j *job) verifyChosen(ctx context.Context, shards []topology.Shard) error {
 
 // makeRoom returns the step that comes before a user's keys are put.
 func (j *job) makeRoom(u *user) load.Command {
-	if j.Replace {
+	if u.replaces {
 		return u.step(0, command.LoadClear, j.Pattern)
 	}
 	return u.step(0, command.LoadVacant, j.Pattern)
 }
 
 // putStep returns the step that stores them. Without Replace it checks each key again, as clients go on writing.
-func (j *job) putStep() string {
-	if j.Replace {
+func (u *user) putStep() string {
+	if u.replaces {
 		return command.LoadPut
 	}
 	return command.LoadAdd
@@ -138,23 +144,30 @@ func leftKeys(reply *redis.Cmd) bool {
 }
 
 func (s *sender) replace(to *load.Server, u *user) error {
+	whole := *u
+	settle := func(err error) error {
+		if !u.replaces && string(s.Pattern) == "*" && redis.HasErrorPrefix(err, command.LoadFencedCode) {
+			err = s.inherit(to, whole)
+		}
+		return s.settle(u, err)
+	}
 	if len(u.pieces(command.LoadedBytes, command.LoadedWrites)) > 1 {
 		if err := s.putUnkeyed(to, u); err != nil {
-			return s.settle(u, err)
+			return settle(err)
 		}
 	}
 	pieces := u.pieces(command.LoadedBytes, command.LoadedWrites)
 	if len(pieces) > 1 {
-		return s.settle(u, s.replaceInSteps(to, u))
+		return settle(s.replaceInSteps(to, u))
 	}
 	pieces = append(pieces, piece{}) // as there may be nothing to put
-	write := s.write(u, 0, s.makeRoom(u), u.step(mathrand.Uint64(), s.putStep(), pieces[0].effects))
+	write := s.write(u, 0, s.unlessSent(u, s.makeRoom(u), u.step(mathrand.Uint64(), u.putStep(), pieces[0].effects))...)
 	judge := func(reply *redis.Cmd) error {
 		err := reply.Err()
 		if leftKeys(reply) || errors.Is(err, errTooSlow) || redis.HasErrorPrefix(err, command.LoadTooLarge) || s.Replace && redis.HasErrorPrefix(err, command.LoadFencedCode) {
 			err = s.replaceInSteps(to, u)
 		}
-		return s.settle(u, err)
+		return settle(err)
 	}
 	if len(pieces[0].effects) <= pieceBytes || !s.fences { // without those, clients would see the steps
 		return s.send(to, u.name, write, judge)
@@ -193,24 +206,38 @@ func (s *sender) putUnkeyed(to *load.Server, u *user) error {
 	ids := &user{Load: command.Load{Writes: u.Writes[:u.Unkeyed]}}
 	u.Writes, u.Unkeyed = u.Writes[u.Unkeyed:], 0
 	for i, piece := range ids.pieces(pieceBytes, pieceWrites) {
-		steps := []load.Command{u.step(0, command.LoadPut, piece.effects)}
-		if i == 0 && !s.Replace {
-			steps = append(steps, s.makeRoom(u))
+		steps := s.unlessSent(u, u.step(0, command.LoadPut, piece.effects))
+		write := load.Atomically(u.name, nil, steps...)
+		if i == 0 && !u.replaces {
+			write = s.write(u, 0, append(steps, s.makeRoom(u))...)
 		}
-		if err := do(s.ctx, to, load.Atomically(u.name, nil, steps...)...).Err(); err != nil {
+		if err := do(s.ctx, to, write...).Err(); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// replaceInSteps is for a user who is too large for one write. An interruption waits for it, as the user is fenced by then.
+// replaceInSteps is for a user who is too large for one write.
 func (s *sender) replaceInSteps(to *load.Server, u *user) error {
-	ctx, nonce := context.WithoutCancel(s.ctx), mathrand.Uint64()|1
-	fence := once(u, u.step(nonce, command.LoadFence, s.Pattern))
-	if !s.Replace {
-		fence = s.write(u, 0, u.step(nonce, command.LoadFence, s.Pattern), s.makeRoom(u))
+	nonce := mathrand.Uint64() | 1
+	fence := u.step(nonce, command.LoadFence, s.Pattern)
+	if u.replaces {
+		return s.writeFenced(to, u, nonce, once(u, s.unlessSent(u, fence)...))
 	}
+	return s.writeFenced(to, u, nonce, s.write(u, 0, s.unlessSent(u, fence, s.makeRoom(u))...))
+}
+
+// inherit finishes a user, if a whole restore that was given up has left them half written.
+func (s *sender) inherit(to *load.Server, u user) error {
+	nonce := mathrand.Uint64() | 1
+	u.replaces = true
+	return s.writeFenced(to, &u, nonce, once(&u, s.unlessSent(&u, u.step(nonce, command.LoadInherit, nil))...))
+}
+
+// writeFenced begins with the write that fences a user. An interruption waits for it from then on.
+func (s *sender) writeFenced(to *load.Server, u *user, nonce uint64, fence load.Command) error {
+	ctx := context.WithoutCancel(s.ctx)
 	if err := s.ctx.Err(); err != nil {
 		return err
 	} else if !s.fences {
@@ -241,7 +268,7 @@ func (s *sender) writeSteps(ctx context.Context, to *load.Server, u *user, nonce
 	for pieces := u.pieces(pieceBytes, pieceWrites); len(pieces) > 0 && err == nil; {
 		var writing errgroup.Group
 		for n := 0; len(pieces) > 0 && (n == 0 || n < piecesAtOnce && !pieces[0].closes); n, pieces = n+1, pieces[1:] {
-			write := s.write(u, nonce, u.step(nonce, s.putStep(), pieces[0].effects))
+			write := s.write(u, nonce, u.step(nonce, u.putStep(), pieces[0].effects))
 			writing.Go(func() error { return do(ctx, to, write...).Err() })
 		}
 		err = writing.Wait()
@@ -262,6 +289,8 @@ func (j *job) settle(u *user, err error) (fatal error) {
 			r.Erased++
 		case redis.HasErrorPrefix(err, command.LoadExistsCode), !j.Replace && redis.HasErrorPrefix(err, command.LoadFencedCode):
 			r.Exist, r.Example = r.Exist+1, u.name
+		case redis.HasErrorPrefix(err, command.LoadSendsCode):
+			r.WithSends, r.SendsExample = r.WithSends+1, u.name
 		default:
 			fatal = err
 		}

@@ -40,7 +40,7 @@ type Options struct {
 	OthersStopped bool
 	// SkipVerify spares the reading of the backup before the first write.
 	SkipVerify bool
-	// BreakSends allows shards' ends that part a send from the write that made it.
+	// BreakSends allows a send to be parted from the write that made it, by shards' ends or by a choice of users.
 	BreakSends bool
 	Parallel   int
 	Scratch    string
@@ -56,6 +56,9 @@ type Result struct {
 	// Erased users were left out, and so were those who Exist, of whom Example is one.
 	Erased, Exist int64
 	Example       []byte
+	// WithSends counts the users, such as SendsExample, who were left alone as they have made or received sends since the moment.
+	WithSends    int64
+	SendsExample []byte
 	// Unfinished counts the shards that other runs of a whole restore have yet to do.
 	Unfinished int
 	// Homeless users had their homes in a region that the backup does not name.
@@ -93,6 +96,8 @@ type job struct {
 	abandoned atomic.Bool
 	// nowMillis is the cluster's date as the job began.
 	nowMillis int64
+	// sends, unless nil, has each chosen user's DigestOfSends in the cluster.
+	sends map[string]uint64
 
 	mu     sync.Mutex
 	result Result
@@ -100,7 +105,7 @@ type job struct {
 
 // Run restores from an archive into the cluster that some options dial.
 func Run(ctx context.Context, a *archive.Archive, target redis.Options, o Options) (Result, error) {
-	cluster, err := pull.Dial(ctx, target, 1)
+	cluster, err := pull.Dial(ctx, target, captureRate)
 	if err != nil {
 		return Result{}, fmt.Errorf("%s: %w", target.Addr, err)
 	}

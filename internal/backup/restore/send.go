@@ -22,10 +22,12 @@ type user struct {
 	name []byte
 	command.Load
 	lease *lease // nil unless its steps have a deadline
+	// replaces says that their chosen keys may be overwritten.
+	replaces bool
 }
 
 func (j *job) userOf(p *archive.Partition) *user {
-	return &user{p.Name, command.Loadable(p.Effects, j.Pattern, j.nowMillis), j.lease}
+	return &user{p.Name, command.Loadable(p.Effects, j.Pattern, j.nowMillis), j.lease, j.Replace}
 }
 
 func (u *user) step(nonce uint64, step string, data []byte) load.Command {

@@ -125,7 +125,7 @@ func (r *Runner) holdsFence(nonce uint64) bool { return r.report.Fence>>32 == fe
 func (r *Runner) loadFence(nonce uint64, pattern []byte) error {
 	old, fence := r.report.Fence, fenceOf(nonce, pattern)
 	if old != 0 && !r.holdsFence(nonce) {
-		if string(pattern) == "*" { // or else a key that stays may be listed, if two runs have loaded it
+		if len(pattern) == 0 || string(pattern) == "*" { // or else a key that stays may be listed, if two runs have loaded it
 			r.dropLoading()
 		} else if uint32(old) != uint32(fence) {
 			return errLoadUnfinished
@@ -133,6 +133,14 @@ func (r *Runner) loadFence(nonce uint64, pattern []byte) error {
 	}
 	r.report.Fence = fence
 	return r.ok()
+}
+
+// loadInherit takes over a partition that no client has written to, as it was fenced before the cluster had any.
+func (r *Runner) loadInherit(nonce uint64) error {
+	if old := r.report.Fence; r.env.Fenced || old != fenceOf(old>>32, nil) {
+		return errLoadUnfinished
+	}
+	return r.loadFence(nonce, []byte("*"))
 }
 
 // loadExpect fails unless the partition has the fence of a nonce, or for zero has none.

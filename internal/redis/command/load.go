@@ -29,18 +29,23 @@ const (
 	LoadClear = "clear"
 	// LoadVacant fails if a key matches a pattern.
 	LoadVacant = "vacant"
-	// LoadFence keeps clients from the partition while the keys that match a pattern are restored.
+	// LoadFence keeps clients from the partition while the keys that match a pattern are restored. A whole restore gives none.
 	LoadFence = "fence"
 	// LoadUnfence lets them back.
 	LoadUnfence = "unfence"
 	// LoadExpect fails unless the fence is the nonce's. With zero there must be none, and a LoadClear after it must leave no key.
 	LoadExpect = "expect"
+	// LoadInherit is LoadFence for all keys, but fails unless the fence is that of a whole restore which has been given up.
+	LoadInherit = "inherit"
+	// LoadCounter fails if the partition has made or run a send since a Load had its Counter.
+	LoadCounter = "counter"
 )
 
 // The codes of its errors.
 const (
 	LoadErasedCode = "ERASED"
 	LoadExistsCode = "BUSYKEY"
+	LoadSendsCode  = "SENDS"
 	// LoadTooLarge begins each that says that a write does too much.
 	LoadTooLarge = "transaction exceeds the limit"
 )
@@ -57,6 +62,7 @@ const LoadedPieceBytes = 96 << 10
 const (
 	errLoadErased    replyError = LoadErasedCode + " the partition has been erased since the backup"
 	errLoadExists    replyError = LoadExistsCode + " the partition has keys"
+	errLoadSends     replyError = LoadSendsCode + " the partition has made or received other sends than in the backup"
 	errLoadTooLarge  replyError = "ERR " + LoadTooLarge + " on the keys that one step of a restore deletes"
 	errLoadLate      replyError = "TRYAGAIN: the restore's lease has run out"
 	errLoadMalformed replyError = "ERR HS.LOAD is for \"homestead restore\", and these are not the partition's records"
@@ -87,6 +93,10 @@ func load(r *Runner, args [][]byte) error {
 		return r.loadFence(nonce, data)
 	case is(step, LoadExpect):
 		return r.loadExpect(nonce)
+	case is(step, LoadInherit):
+		return r.loadInherit(nonce)
+	case is(step, LoadCounter):
+		return r.loadCounter(data)
 	case is(step, LoadUnfence):
 		r.report.Fence = 0
 		return r.ok()
@@ -196,6 +206,8 @@ type Load struct {
 	// Keys counts those among the writes, and Lost those that are left out, as every replica had lost their values.
 	Keys, Lost int
 	ErasedAt   int64
+	// Counter is that of the partition's sends, as it is stored.
+	Counter []byte
 }
 
 // Loadable picks what HS.LOAD takes of a partition's effects. Each key comes right after its members, so it is never
@@ -206,6 +218,9 @@ func Loadable(effects, pattern []byte, nowMillis int64) (l Load) {
 	members, lost := map[uint64][]store.Write{}, func(w store.Write) bool { return store.Unfit(w.Value) }
 	var feeds []store.Write
 	for w := range store.Writes(effects) {
+		if w.Space == store.Members && bytes.HasPrefix(w.Key, []byte(counterPrefix)) {
+			l.Counter = w.Value
+		}
 		if _, at, tombstone := Erasure(w.Slot, w.Space, w.Key, w.Value); tombstone {
 			l.Writes, l.ErasedAt = append(l.Writes, w), at
 		} else if w.Space == store.Outcomes && !once.Overdue(w.Value, nowMillis) || pattern == nil && IsOfSends(w) {

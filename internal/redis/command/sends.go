@@ -31,7 +31,7 @@ const (
 	errSendScattered replyError = "CROSSSLOT The command in HS.SEND must have its keys in one partition"
 	errSendAgain     replyError = "ERR a script that was sent with HS.SEND cannot send another script"
 	errSendUntagged  replyError = "ERR the sender of HS.SEND must have a hash tag, or a key that could be one"
-	errReceiverGone  replyError = LoadErasedCode + " the receiver was erased after the moment that was restored"
+	errReceiverGone  replyError = LoadErasedCode + " the receiver was erased while the send was on its way"
 	errEarly         replyError = EarlyCode + " the partition's home has yet to reach the date"
 
 	// numbersPerMilli leaves a number within seven bytes.
@@ -86,15 +86,20 @@ func send(r *Runner, args [][]byte) error {
 
 // post adds a send to the partition's outbox.
 func (r *Runner) post(to []byte, args [][]byte) {
-	stored, _ := r.load(store.Members, r.ownKey(counterPrefix))
-	last, _ := binary.Uvarint(stored)
-	s := event.Send{From: r.env.Partition, To: to, AtMillis: r.earliest(), Command: args}
-	// The date keeps new sends from passing for repeats, should an operator ever give up a sender's last writes.
-	s.Number = max(last+1, uint64(s.AtMillis)*numbersPerMilli)
-	r.put(store.Members, r.ownKey(counterPrefix), binary.AppendUvarint(r.digits[:0], s.Number))
+	s := event.Send{From: r.env.Partition, To: to, Number: r.advanceCounter(), AtMillis: r.earliest(), Command: args}
 	encoded := event.Encode(&s)
 	r.put(store.Members, r.outboxKey(s.Number), encoded)
 	r.emit(event.Sent, encoded)
+}
+
+// advanceCounter is called for each send that the partition makes or runs. So a restore can tell whether any came after its moment.
+func (r *Runner) advanceCounter() uint64 {
+	stored, _ := r.load(store.Members, r.ownKey(counterPrefix))
+	last, _ := binary.Uvarint(stored)
+	// The date keeps new sends from passing for repeats, should an operator ever give up a sender's last writes.
+	next := max(last+1, uint64(r.earliest())*numbersPerMilli)
+	r.put(store.Members, r.ownKey(counterPrefix), binary.AppendUvarint(r.digits[:0], next))
+	return next
 }
 
 // outboxKey and receivedKey are valid until the next use of r.key.
@@ -146,6 +151,7 @@ func (r *Runner) deliver(sends []event.Send, abandoned bool) *event.Receipt {
 		}
 		if fresh {
 			r.put(store.Members, r.receivedKey(s.From), binary.AppendUvarint(r.digits[:0], s.Number))
+			r.advanceCounter()
 			failed = r.receive(s, receipt.Done == 0, abandoned)
 		}
 		if r.refusal != nil {
@@ -175,7 +181,7 @@ func (r *Runner) receive(s *event.Send, first, abandoned bool) (failed bool) {
 	} else if abandoned && !listing {
 		r.post(s.From, s.Command)
 		return true
-	} else if !s.Restored || r.erasedAt() < s.AtMillis {
+	} else if listing || isPurgeStep(s) || r.erasedAt() < s.AtMillis {
 		err = r.runCommand(s.Command, true)
 		err = cmp.Or(err, r.broken())
 		r.payment = payment{} // each send is a transaction of its own, whose failure is not the delivery's
@@ -270,6 +276,9 @@ func isFailure(s *event.Send, key []byte) bool {
 	return slices.EqualFunc(s.Command[:len(start)], start, bytes.Equal)
 }
 
+// isPurgeStep relies on Receiver, which lets no client send that command.
+func isPurgeStep(s *event.Send) bool { return len(s.Command) > 0 && is(s.Command[0], "hs.load") }
+
 // void reports that the run counts for nothing, whatever it goes on to do.
 func (r *Runner) void() bool { return r.report.Expensive || r.report.Unaffordable || r.tx.Err() != nil }
 
@@ -302,6 +311,23 @@ func IsOfSends(w store.Write) bool {
 	has := func(prefix string) bool { return bytes.HasPrefix(w.Key, []byte(prefix)) }
 	return w.Space == store.Members && len(w.Key) >= deadlineBytes &&
 		(has(outboxPrefix) || has(counterPrefix) || has(receivedPrefix) && len(w.Key) >= deadlineBytes+senderBytes)
+}
+
+// DigestOfSends returns a number that changes with each send that a partition makes or runs, in any format. It is zero until the first.
+func DigestOfSends(effects []byte) (digest uint64) {
+	for w := range store.Writes(effects) {
+		if IsOfSends(w) && !bytes.HasPrefix(w.Key, []byte(outboxPrefix)) {
+			digest += KeyHash(slices.Concat(w.Key, w.Value))
+		}
+	}
+	return digest
+}
+
+func (r *Runner) loadCounter(counter []byte) error {
+	if stored, _ := r.load(store.Members, r.ownKey(counterPrefix)); !bytes.Equal(stored, counter) {
+		return errLoadSends
+	}
+	return r.ok()
 }
 
 // loadOfSends stores such a write for a whole restore.

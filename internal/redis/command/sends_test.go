@@ -2,6 +2,7 @@ package command
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -64,6 +65,7 @@ func TestASendRunsOnceThroughErasuresOfBothSides(t *testing.T) {
 	sender.expect(program(Atomic, "hs.send append {q} a; hs.send append {q} b; hs.erase {p}"), "*3 +OK +OK :0")
 	receiver.expect(parcel(event.Deliver, receiver.env.NowMillis, sender.outbox()), "-EARLY …")
 	receiver.deliverAll(sender.outbox()[:1])
+	receiver.env.NowMillis -= 2000 // so that no send counts as older than the erasure
 	receiver.check("hs.erase {q}", ":1")
 	sender.env.NowMillis -= 1000
 	sender.expect(program(Atomic, "hs.send append {q} c"), "*1 +OK")
@@ -71,6 +73,58 @@ func TestASendRunsOnceThroughErasuresOfBothSides(t *testing.T) {
 	receiver.check("get {q}", "$2 bc")
 	if sender.write(parcel(event.Settle, 0, sender.outbox())); len(sender.outbox()) > 0 {
 		t.Error("settled sends remain")
+	}
+}
+
+func TestASendUnderWayRevivesNoErasedReceiver(t *testing.T) {
+	sender, receiver, errors := newHome(t), newReceiver(t), newHome(t)
+	errors.enter([]byte(event.ErrorsKey))
+	sender.expect(program(Atomic, "hs.send set {q} secret"), "*1 +OK")
+	receiver.env.NowMillis += 1000
+	receiver.check("hs.erase {q}", ":0")
+	sender.env.NowMillis += 1001
+	sender.expect(program(Atomic, "hs.send set {q}later 1"), "*1 +OK")
+	receiver.deliverAll(sender.outbox())
+	receiver.check("mget {q} {q}later", "*2 $-1 $1 1")
+
+	sender.write(parcel(event.Settle, 0, sender.outbox()))
+	sender.deliverAll(receiver.outbox())
+	sender.check("xlen "+event.ErrorsKey+":{p}", ":1")
+	errors.env.NowMillis += 2000
+	errors.check("hs.erase "+event.ErrorsKey, ":0")
+	errors.deliverAll(sender.outbox())
+	errors.check("xlen "+event.ErrorsKey, ":1")
+}
+
+func TestPurgesThatCrossFailNoSend(t *testing.T) {
+	h := newHome(t)
+	name, words := purgeStep(0, h.env.NowMillis, math.MaxInt64)
+	h.enter(name)
+	for _, from := range []string{"p", "q"} {
+		h.deliverAll([]event.Send{{From: []byte(from), To: name, Number: 1, AtMillis: h.env.NowMillis, Command: words}})
+	}
+	if failed := h.outbox(); len(failed) > 0 {
+		t.Errorf("a purge has failed: %q", failed[0].Command)
+	}
+}
+
+func TestADigestOfSendsChangesWithEachInFormat6(t *testing.T) {
+	sender, receiver := newHome(t), newReceiver(t)
+	digests := map[uint64]bool{DigestOfSends(receiver.contents()): true}
+	for range 2 {
+		sender.expect(program(Atomic, "hs.send incr {q}"), "*1 +OK")
+		receiver.deliverAll(sender.outbox())
+		var effects []byte
+		for w := range store.Writes(receiver.contents()) {
+			if !strings.HasPrefix(string(w.Key), counterPrefix) { // which v0.7.0 keeps only for senders
+				effects = store.AppendPut(effects, w)
+			}
+		}
+		digests[DigestOfSends(effects)] = true
+	}
+	before := DigestOfSends(sender.contents())
+	if sender.write(parcel(event.Settle, 0, sender.outbox())); len(digests) != 3 || DigestOfSends(sender.contents()) != before {
+		t.Errorf("two sends give %d digests, or settling them changes the sender's", len(digests))
 	}
 }
 

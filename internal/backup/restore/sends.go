@@ -1,0 +1,53 @@
+package restore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/homestead-db/homestead/internal/backup"
+	"github.com/homestead-db/homestead/internal/backup/archive"
+	"github.com/homestead-db/homestead/internal/redis/command"
+	"github.com/homestead-db/homestead/internal/transfer/load"
+)
+
+// A send is any command, so nobody knows its inverse, or which keys paid for it. To take one side back would
+// leave the other standing. So a chosen user who has made or received one since the moment is left alone.
+
+const captureRate = 128 << 20
+
+const errOtherSends load.Refusal = command.LoadSendsCode
+
+// unlessSent adds the step by which a user's home tests that.
+func (j *job) unlessSent(u *user, steps ...load.Command) []load.Command {
+	if j.BreakSends || !j.fences {
+		return steps
+	}
+	return append(steps, u.step(0, command.LoadCounter, u.Counter))
+}
+
+// captureSends is for a moment from before format 7. The sends that were received in an earlier one show only in a copy of the shard.
+func (j *job) captureSends(ctx context.Context) error {
+	if j.BreakSends || j.fences && !j.moment.BeganInFormat6() {
+		return nil
+	}
+	present, remove, err := backup.Capture(ctx, j.cluster, j.Partitions, j.Scratch, j.Log)
+	if err != nil {
+		return fmt.Errorf("looking for sends since the moment, which --break-sends does without: %w; nothing was restored", err)
+	}
+	j.sends = map[string]uint64{}
+	for _, shard := range present.ShardsRead() {
+		err = errors.Join(err, present.Each(ctx, shard, func(p *archive.Partition) error {
+			if digest := command.DigestOfSends(p.Effects); digest != 0 {
+				j.sends[string(p.Name)] = digest
+			}
+			return nil
+		}))
+	}
+	return errors.Join(err, remove())
+}
+
+// hasOtherSends reports what captureSends has found of a user.
+func (j *job) hasOtherSends(p *archive.Partition) bool {
+	return j.sends != nil && j.sends[string(p.Name)] != command.DigestOfSends(p.Effects)
+}
