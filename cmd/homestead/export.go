@@ -10,6 +10,7 @@ import (
 
 	"github.com/homestead-db/homestead/internal/backup"
 	"github.com/homestead-db/homestead/internal/backup/archive"
+	"github.com/homestead-db/homestead/internal/backup/restore"
 	"github.com/homestead-db/homestead/internal/base/partition"
 	"github.com/homestead-db/homestead/internal/redis/command"
 	"github.com/homestead-db/homestead/internal/transfer/export"
@@ -105,7 +106,7 @@ func (f *exportFlags) names() (names [][]byte) {
 		names = append(names, partition.Of([]byte(tag)))
 	}
 	if name, ok := command.PartitionOfPattern([]byte(f.match)); ok && len(names) == 0 {
-		return [][]byte{name}
+		return [][]byte{name, []byte(restore.NoteKey)} // which tells a user without keys from one who has yet to be restored
 	}
 	return names
 }

@@ -9,6 +9,7 @@ import (
 	"net/url"
 	"os"
 	"os/signal"
+	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -18,6 +19,7 @@ import (
 	"github.com/redis/go-redis/v9"
 	"github.com/spf13/cobra"
 
+	"github.com/homestead-db/homestead/internal/backup/restore"
 	"github.com/homestead-db/homestead/internal/node/config"
 	"github.com/homestead-db/homestead/internal/node/status"
 	"github.com/homestead-db/homestead/internal/transfer/ingest"
@@ -107,7 +109,9 @@ func (f *importFlags) run(cmd *cobra.Command) (err error) {
 	if f.Out = cmd.ErrOrStderr(); f.follow {
 		f.CutOver = awaitCutOver(cmd)
 	}
-	f.WaitingSends = waitingSends
+	f.WaitingSends, f.CopyOnceIDs = waitingSends, func(ctx context.Context, source *load.Server) error {
+		return restore.CopyOnceIDs(ctx, source.Options, f.Cluster, filepath.Dir(f.State), f.Out)
+	}
 	return ingest.Run(ctx, f.Options)
 }
 

@@ -9,7 +9,7 @@ import (
 )
 
 // A write that succeeds does not show that the earlier ones are still there. So a follower loads its generation
-// as a restore would, before it reports any date and then again and again. One that lacks anything is followed by a new copy.
+// as a restore would, before it reports any date and then again and again. One that is damaged is followed by a new copy.
 
 const (
 	// A check is followed by a rest of checkRests times its length, within these bounds.
@@ -27,7 +27,7 @@ type checking struct {
 func (f *follower) beginChecks(ctx context.Context) {
 	f.endChecks()
 	ctx, cancel := context.WithCancel(ctx)
-	c, check := &checking{f.current, cancel, make(chan error)}, f.current.Checker()
+	c, check, scrub := &checking{f.current, cancel, make(chan error)}, f.current.Checker(), f.current.Scrubber()
 	f.checking = c
 	go func() {
 		defer close(c.results)
@@ -38,6 +38,9 @@ func (f *follower) beginChecks(ctx context.Context) {
 				err = check(ctx)
 			}
 			rest := min(max(checkRests*time.Since(began), shortestCheckRest), longestCheckRest)
+			if err == nil && !f.passing {
+				err = scrub(ctx)
+			}
 			c.results <- err
 			sleep(ctx, rest)
 		}

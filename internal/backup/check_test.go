@@ -91,6 +91,24 @@ func TestChangesAreStoredWhileNoCopyCanBeMade(t *testing.T) {
 	})
 }
 
+func TestAFailureIsLastingOnlyOnceItHasBeenRepeated(t *testing.T) {
+	withMockShard(t, func(t *testing.T, shard *mockShard) {
+		s := NewAgent(Schedule{}, topology.Node{}, mockHost{shard, 1}, slog.New(slog.DiscardHandler)).newStandby(0)
+		for waited := time.Duration(0); waited <= passingTime; waited += restTime {
+			if s.note(io.EOF); s.Trouble() == "" || (s.LastingTrouble() != "") != (waited == passingTime) {
+				t.Errorf("after %v, the trouble is %q, and the lasting one %q", waited, s.Trouble(), s.LastingTrouble())
+			}
+			pass(restTime)
+		}
+		for i, fail := range []func(error){s.note, s.damaged, s.copyFailed} {
+			s.note(nil)
+			if fail([]error{errNotShared, io.EOF, io.EOF}[i]); s.LastingTrouble() == "" {
+				t.Errorf("%q does not count at once", s.Trouble())
+			}
+		}
+	})
+}
+
 func TestABackupWithAHoleTakesANewCopy(t *testing.T) {
 	for _, kind := range []string{"log/*", "index", "copy"} {
 		withMockShard(t, func(t *testing.T, s *mockShard) {
@@ -104,6 +122,27 @@ func TestABackupWithAHoleTakesANewCopy(t *testing.T) {
 			}
 			if err != nil || time.Since(m.Date.Time()) > 3*time.Second {
 				t.Errorf("some time after the loss of %s, the latest moment gives %v, or is old", kind, err)
+			}
+		})
+	}
+}
+
+func TestABackupWithAChangedObjectTakesANewCopy(t *testing.T) {
+	for _, kind := range []string{"log/*", "index", "parts/*"} {
+		withMockShard(t, func(t *testing.T, s *mockShard) {
+			folder, _ := startAgents(t, s, "", 0)
+			pass(20 * time.Second)
+			path := must(filepath.Glob(filepath.Join(string(folder), "shards/*/*", kind)))[0]
+			data := must(os.ReadFile(path))
+			data[len(data)/2]++
+			must(0, os.WriteFile(path, data, 0o600))
+			pass(60 * time.Second)
+			m, err := must(archive.Open(t.Context(), folder, nil)).At(t.Context(), archive.Latest, nil)
+			if err == nil {
+				err = m.Each(t.Context(), 0, func(*archive.Partition) error { return nil })
+			}
+			if err != nil || time.Since(m.Date.Time()) > 3*time.Second {
+				t.Errorf("a minute after a change to %s, the latest moment gives %v, or is old", kind, err)
 			}
 		})
 	}

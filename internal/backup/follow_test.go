@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/homestead-db/homestead/internal/backup/archive"
+	"github.com/homestead-db/homestead/internal/base/partition"
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/core/lane"
@@ -69,6 +70,8 @@ func (h mockHost) Ask(_ context.Context, r *stream.Request) (*stream.Response, e
 			return &stream.Response{Failure: stream.Unavailable, Cause: "the disk is full"}, nil
 		}
 		h.snapshots[h.id]++
+	case stream.Chunk:
+		response.Effects = store.AppendPut(nil, store.Write{Slot: partition.Slot([]byte("ann")), Space: store.Headers, Key: []byte("ann"), Value: new(partition.Header).Encode()})
 	case stream.Keep:
 		h.hold, h.at = stream.Held{Hold: r.Hold, Via: h.id}, time.Now()
 	case stream.Describe:

@@ -30,6 +30,8 @@ const (
 	restTime = 10 * time.Second
 	// longestBackoff bounds the wait between attempts to take the work back, which doubles from restTime.
 	longestBackoff = 10 * time.Minute
+	// passingTime has room for three more attempts.
+	passingTime = 4 * restTime
 	// tieTime is how far apart two followers are that both keep up.
 	tieTime = stream.Date(5 * time.Second)
 )
@@ -72,7 +74,14 @@ type Agent struct {
 
 	mu      sync.Mutex
 	running map[topology.Shard]bool
-	trouble map[topology.Shard]error
+	trouble map[topology.Shard]trouble
+}
+
+// A trouble is why a shard's last attempt failed.
+type trouble struct {
+	error
+	// lastsFrom is when it can no longer pass for one failed call, which the next attempt makes up for.
+	lastsFrom time.Time
 }
 
 // NewAgent returns an agent that has yet to run.
@@ -80,7 +89,7 @@ func NewAgent(s Schedule, self topology.Node, host Host, logger *slog.Logger) *A
 	return &Agent{
 		Schedule: s, self: self, host: host, logger: logger, turns: make(chan struct{}, 1), pruner: newPruner(s.Every, s.Keep),
 		replica: pull.Replica{Node: pull.Node{Name: self.Name}, Ask: host.Ask, Pace: pull.NewPace(s.BytesPerSecond)},
-		running: map[topology.Shard]bool{}, trouble: map[topology.Shard]error{},
+		running: map[topology.Shard]bool{}, trouble: map[topology.Shard]trouble{},
 	}
 }
 
@@ -102,14 +111,19 @@ func (a *Agent) Run(ctx context.Context) {
 }
 
 // Trouble says why the node's last attempt for some shard failed, unless that has been backed up since.
-func (a *Agent) Trouble() string {
+func (a *Agent) Trouble() string { return a.firstTrouble(false) }
+
+// LastingTrouble is Trouble, without the failures that the next attempt may yet make up for.
+func (a *Agent) LastingTrouble() string { return a.firstTrouble(true) }
+
+func (a *Agent) firstTrouble(lasting bool) string {
 	held := a.host.Shards()
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	var all []string
 	for _, shard := range held {
-		if err := a.trouble[shard]; err != nil {
-			all = append(all, err.Error())
+		if t, found := a.trouble[shard]; found && (!lasting || time.Since(t.lastsFrom) >= 0) {
+			all = append(all, t.Error())
 		}
 	}
 	if len(all) == 0 {
@@ -153,15 +167,26 @@ func (s *standby) newFollower(a *archive.Archive) *follower {
 }
 
 func (s *standby) note(err error) {
+	if errors.Is(err, errNotShared) {
+		s.noteAfter(0, err)
+	} else {
+		s.noteAfter(passingTime, err)
+	}
+}
+
+// noteAfter notes how an attempt has ended. A failure counts as lasting after some time.
+func (s *standby) noteAfter(wait time.Duration, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	old := s.trouble[s.source.Number]
-	if delete(s.trouble, s.source.Number); err != nil {
-		s.trouble[s.source.Number] = err
-	}
-	if err != nil && old == nil {
+	old, found := s.trouble[s.source.Number]
+	if delete(s.trouble, s.source.Number); err == nil {
+		return
+	} else if found {
+		wait = min(wait, time.Until(old.lastsFrom))
+	} else {
 		s.logger.Warn("cannot back a shard up", "shard", s.source.Number, "error", err)
 	}
+	s.trouble[s.source.Number] = trouble{err, time.Now().Add(wait)}
 }
 
 func (s *standby) isOthers(h stream.Held) bool {
@@ -314,12 +339,12 @@ func (s *standby) origin(context.Context, int) archive.Origin { return s.host.Or
 
 func (s *standby) copyFailed(cause error) {
 	s.failsToCopy = true
-	s.note(cause)
+	s.noteAfter(0, cause)
 }
 
 func (s *standby) damaged(cause error) {
 	s.complete = 0
-	s.note(fmt.Errorf("shard %d is being copied again, as %w", s.source.Number, cause))
+	s.noteAfter(0, fmt.Errorf("shard %d is being copied again, as %w", s.source.Number, cause))
 }
 
 func (s *standby) stored(g *archive.Generation, _ stream.Date) {

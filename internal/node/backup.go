@@ -146,7 +146,7 @@ func (s streams) layout() ([]byte, error) {
 func (n *node) backupStatus() *status.Backup {
 	b, known := &status.Backup{Complete: map[topology.Shard]time.Time{}}, n.backups.agent != nil
 	if b.Scheduled = known; known {
-		b.Trouble = n.backups.agent.Trouble()
+		b.Trouble, b.LastFailure = n.backups.agent.LastingTrouble(), n.backups.agent.Trouble()
 	}
 	now := backend{n}.Time()
 	for _, c := range n.host.Cells() {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -140,7 +141,9 @@ func (n *node) judgeServing() (locally, atAll []status.Wait) {
 	var s status.Node
 	shards := spreadShards(n.config.Cluster, sampledShards)
 	failed, abroad := n.probeShards(&s, n.self.Region, shards)
-	if 2*failed > len(shards) {
+	// Every process is behind a restore's fence, and that restore has to reach one.
+	fenced := slices.ContainsFunc(s.Waiting, func(w status.Wait) bool { return strings.Contains(w.For, command.ClusterFenced) })
+	if 2*failed > len(shards) && !fenced {
 		atAll = slices.Clone(s.Waiting)
 	}
 	if n.absence.lasts(len(shards), failed, len(abroad), n.Now()) {

@@ -69,7 +69,13 @@ func TestAWholeRestoreKeepsClientsAway(t *testing.T) {
 	w.expectFenced("HGETALL", key)
 	w.expectFenced("SCAN", 0, "MATCH", key)
 	w.awaitVerdict(false, "A whole restore has not finished")
-	w.surely(usWest, "HS.LOAD", key, 1, 0, "fence", "*") // as a run leaves it that is interrupted while the user has more keys
+	w.expectTool(false, "had yet to fill it", "export", "--addr", w.addrIn(usWest), "--match", key)
+	amid := "file://" + t.TempDir()
+	w.expectTool(true, "has every write", "backup", "create", "--to", amid, "--addr", w.addrIn(usWest))
+	w.expectTool(false, "was itself being filled", "restore", "--from", amid, "--addr", old.addrIn(usWest), "--match", "*", "--other-cluster")
+	w.awaitPage(usWest, "/servingz", "is being restored")
+	w.awaitPage(usWest, "/servingz/anywhere", "serving\n") // or no Service would lead the next run to a gateway
+	w.surely(usWest, "HS.LOAD", key, 1, 0, "fence", "*")   // as a run leaves it that is interrupted while the user has more keys
 	w.expectTool(true, "Restored", restore...)
 	w.awaitText("[old]", read)
 	w.awaitVerdict(true, "is healthy")

@@ -1,7 +1,9 @@
 package cluster
 
 import (
+	"context"
 	"net"
+	"strings"
 	"testing"
 
 	"github.com/redis/go-redis/v9"
@@ -136,6 +138,40 @@ func TestAnImportKnowsItsSource(t *testing.T) {
 		m.there("REPLICAOF", host, replica.Addr[len(host)+1:])
 		run.expect(true, equals)
 		m.expectHere(2, "GET", "succeeded")
+	}, "--repl-diskless-sync-delay", "0")
+
+	w.runMove("a replica that is promoted some time after it was cut off", func(m *move) {
+		host, port, _ := net.SplitHostPort(m.source.Addr)
+		lost, kept := valkeytest.Start(m, "--replicaof", host, port), valkeytest.Start(m, "--replicaof", host, port)
+		m.awaitText("connected_slaves:2", m.source, "INFO", "replication")
+		m.awaitText("link_status:up", lost, "INFO", "replication")
+		var sources []*load.Server
+		for _, addr := range []string{m.source.Addr, kept.Addr} {
+			source, err := load.Dial(m.Context(), redis.Options{Addr: addr})
+			m.must(err)
+			defer func() { _ = source.Close() }()
+			sources = append(sources, source)
+		}
+		expectSurveys := func(succeed bool) {
+			for _, source := range sources {
+				ctx, cancel := context.WithCancel(m.Context())
+				_, err := source.Survey(ctx, func(cause error) {
+					if strings.Contains(cause.Error(), "has become a primary") {
+						cancel()
+					}
+				})
+				if cancel(); (err == nil) != succeed {
+					m.Errorf("a survey of %s gives %v", source.Options.Addr, err)
+				}
+			}
+		}
+		expectSurveys(true)
+		m.must(lost.Do(m.Context(), "CONFIG", "SET", "masteruser", "nobody", "masterauth", "wrong").Err())
+		m.must(lost.Do(m.Context(), "CLIENT", "KILL", "TYPE", "master").Err())
+		m.awaitText("connected_slaves:1", m.source, "INFO", "replication")
+		expectSurveys(true)
+		m.must(lost.ReplicaOf(m.Context(), "NO", "ONE").Err())
+		expectSurveys(false)
 	}, "--repl-diskless-sync-delay", "0")
 }
 

@@ -88,11 +88,17 @@ func (o *objects) save(ctx context.Context, name string, v wire.Value) (bytes in
 	return int64(len(sealed)), o.bucket.Put(ctx, name, sealed)
 }
 
-func (o *objects) load(ctx context.Context, name string, v wire.Value) error {
+// read returns the content of an object of one block.
+func (o *objects) read(ctx context.Context, name string) ([]byte, error) {
 	data, err := o.bucket.Get(ctx, name)
 	if err != nil {
-		return asDamage(err)
-	} else if data, err = o.unseal(name, 0, data); err != nil {
+		return nil, asDamage(err)
+	}
+	return o.unseal(name, 0, data)
+}
+
+func (o *objects) load(ctx context.Context, name string, v wire.Value) error {
+	if data, err := o.read(ctx, name); err != nil {
 		return err
 	} else if err = wire.Decode(data, v); err != nil {
 		return fmt.Errorf("%s: %w", name, err)

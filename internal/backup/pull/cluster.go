@@ -26,6 +26,9 @@ const layoutAge = 5 * time.Second
 // datePatience is how long Dial looks for a node that knows the date.
 const datePatience = 20 * time.Second
 
+// ErrEarlyFormat says that a cluster has no streams yet.
+var ErrEarlyFormat = errors.New(`the cluster is still in the previous release's format: see "homestead finish-upgrade"`)
+
 // A Layout is the reply to HS.ADMIN REPLICAS.
 type Layout struct {
 	archive.Origin
@@ -80,7 +83,7 @@ func Dial(ctx context.Context, options redis.Options, bytesPerSecond int64) (*Cl
 	case layout.Founding == "":
 		err = errors.New("the cluster has not been founded")
 	case layout.Format < stream.Since:
-		err = errors.New(`the cluster is still in the previous release's format: see "homestead finish-upgrade"`)
+		err = ErrEarlyFormat
 	default:
 		c.Origin, c.layout, c.askedAt = layout.Origin, layout, time.Now()
 		for _, n := range layout.Nodes {

@@ -52,6 +52,9 @@ func (j *job) restoreChosen(ctx context.Context, a *archive.Archive) error {
 	err := j.pass(ctx, "restoring", shards, func(ctx context.Context, shard topology.Shard) error {
 		s := j.newSender(ctx)
 		err := j.moment.Each(ctx, shard, func(p *archive.Partition) error {
+			if j.leavesOutNote(p) {
+				return nil
+			}
 			u := j.userOf(p)
 			if j.count(func(r *Result) { r.Lost += int64(u.Lost) }); p.Fenced() {
 				j.count(func(r *Result) { r.notePartial(p) })
@@ -68,7 +71,7 @@ func (j *job) restoreChosen(ctx context.Context, a *archive.Archive) error {
 		})
 		return cmp.Or(err, s.flush())
 	})
-	if r := &j.result; err == nil && r.Users+r.Erased+r.Exist+r.WithSends+r.Partial+r.Lost == 0 {
+	if r := &j.result; err == nil && r.Users+r.Erased+r.Exist+r.WithSends+r.Partial+r.Lost == 0 && !r.HadNote {
 		return errNoMatch
 	}
 	return err

@@ -2,10 +2,8 @@ package restore
 
 import (
 	"context"
-	"errors"
 	"fmt"
 
-	"github.com/homestead-db/homestead/internal/backup"
 	"github.com/homestead-db/homestead/internal/backup/archive"
 	"github.com/homestead-db/homestead/internal/redis/command"
 	"github.com/homestead-db/homestead/internal/transfer/load"
@@ -13,8 +11,6 @@ import (
 
 // A send is any command, so nobody knows its inverse, or which keys paid for it. To take one side back would
 // leave the other standing. So a chosen user who has made or received one since the moment is left alone.
-
-const captureRate = 128 << 20
 
 const errOtherSends load.Refusal = command.LoadSendsCode
 
@@ -31,20 +27,17 @@ func (j *job) captureSends(ctx context.Context) error {
 	if j.BreakSends || j.fences && !j.moment.BeganInFormat6() {
 		return nil
 	}
-	present, remove, err := backup.Capture(ctx, j.cluster, j.Partitions, j.Scratch, j.Log)
+	j.sends = map[string]uint64{}
+	err := eachPresent(ctx, j.cluster, j.Partitions, j.Scratch, j.Log, func(p *archive.Partition) error {
+		if digest := command.DigestOfSends(p.Effects); digest != 0 {
+			j.sends[string(p.Name)] = digest
+		}
+		return nil
+	})
 	if err != nil {
 		return fmt.Errorf("looking for sends since the moment, which --break-sends does without: %w; nothing was restored", err)
 	}
-	j.sends = map[string]uint64{}
-	for _, shard := range present.ShardsRead() {
-		err = errors.Join(err, present.Each(ctx, shard, func(p *archive.Partition) error {
-			if digest := command.DigestOfSends(p.Effects); digest != 0 {
-				j.sends[string(p.Name)] = digest
-			}
-			return nil
-		}))
-	}
-	return errors.Join(err, remove())
+	return nil
 }
 
 // hasOtherSends reports what captureSends has found of a user.

@@ -233,6 +233,15 @@ func (j *job) begin(ctx context.Context, shard topology.Shard) (reading string, 
 	return reading, done, results[0] == int64(0), err
 }
 
+// leavesOutNote reports whether a partition of the backup is that of NoteKey, and tells the result.
+func (j *job) leavesOutNote(p *archive.Partition) bool {
+	if string(p.Name) != NoteKey {
+		return false
+	}
+	j.count(func(r *Result) { r.HadNote = command.Loadable(p.Effects, nil, j.nowMillis).Keys > 0 })
+	return true
+}
+
 // fill restores one of the backup's shards, from where a note says that an earlier run got to.
 func (j *job) fill(ctx context.Context, shard topology.Shard, nonce uint64) error {
 	reading, skipped, resumes, err := j.begin(ctx, shard)
@@ -245,10 +254,7 @@ func (j *job) fill(ctx context.Context, shard topology.Shard, nonce uint64) erro
 	}
 	s, notedAt, visited := j.newSender(ctx), time.Now(), 0
 	err = moment.Each(ctx, shard, func(p *archive.Partition) error {
-		if visited++; string(p.Name) == NoteKey {
-			j.count(func(r *Result) { r.HadNote = j.userOf(p).Keys > 0 })
-			return nil
-		} else if visited <= skipped {
+		if visited++; j.leavesOutNote(p) || visited <= skipped {
 			return nil
 		}
 		if err := s.put(p, nonce, resumes); err != nil || time.Since(notedAt) < noteInterval {

@@ -96,3 +96,18 @@ func TestErasuresHoldAmidFaultsAndLeaveEveryLog(t *testing.T) {
 		}
 	}
 }
+
+func TestAnErasureLeavesTheLogsOfAShardThatIsNeverIdle(t *testing.T) {
+	t.Parallel()
+	l := referenceLayout()
+	l.regions, l.limits.CheckpointInterval = 2, 30*second
+	playOn(t, l, 1, func(w *world) {
+		w.callAll(w.processes[0], callOf(call.Write, "ann", []string{"SET", "ann", erasedText}))
+		w.callAll(w.processes[0], callOf(call.Write, "ann", []string{"HS.ERASE", "ann"}))
+		for waited := 0 * second; w.logsWithErasedText() != ""; waited += second {
+			w.expect(waited < 120*second, "after %v, the value is in the logs of%s", waited, w.logsWithErasedText())
+			w.callAll(w.processes[0], callOf(call.Write, "bob", []string{"INCR", "bob"}))
+			w.run(second)
+		}
+	})
+}

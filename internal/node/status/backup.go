@@ -17,8 +17,9 @@ type Backup struct {
 	Now      time.Time                    `json:"now"`
 	// AgeSeconds is that of the oldest. One that is not known counts from the node's start.
 	AgeSeconds float64 `json:"age_seconds"`
-	// Trouble says why the node's own last attempt failed.
-	Trouble string `json:"trouble,omitempty"`
+	// LastFailure says why the node's own last attempt failed. It is Trouble unless the next may make up for it.
+	LastFailure string `json:"last_failure,omitempty"`
+	Trouble     string `json:"trouble,omitempty"`
 }
 
 // BackupHealth describes a cluster's backup.
@@ -33,13 +34,14 @@ type BackupHealth struct {
 	Failing bool `json:"failing"`
 }
 
-// stalledAge is far more than a backup falls behind while another node steps in.
-const stalledAge = time.Minute
+// A backup falls less than lateAge behind while another node steps in.
+const lateAge, stalledAge = 15 * time.Second, time.Minute
 
 // summarizeBackup returns nil if no node knows of one.
 func summarizeBackup(roster Roster, answers []Answer) *BackupHealth {
 	var h BackupHealth
 	var now time.Time
+	var lastFailure string
 	complete := make([]time.Time, roster.Shards)
 	for _, a := range answers {
 		b := a.Status.Backup
@@ -48,6 +50,8 @@ func summarizeBackup(roster Roster, answers []Answer) *BackupHealth {
 		}
 		if now = b.Now; b.Trouble != "" {
 			h.Trouble = cmp.Or(h.Trouble, a.Status.Node+": "+b.Trouble)
+		} else if b.LastFailure != "" {
+			lastFailure = cmp.Or(lastFailure, a.Status.Node+": "+b.LastFailure)
 		}
 		for shard, date := range b.Complete {
 			if int(shard) < len(complete) && date.After(complete[shard]) {
@@ -64,6 +68,9 @@ func summarizeBackup(roster Roster, answers []Answer) *BackupHealth {
 		} else if h.Complete.IsZero() || date.Before(h.Complete) {
 			h.Complete, h.AgeSeconds = date, max(now.Sub(date).Seconds(), 0)
 		}
+	}
+	if len(h.Lacking) > 0 || h.AgeSeconds > lateAge.Seconds() {
+		h.Trouble = cmp.Or(h.Trouble, lastFailure)
 	}
 	h.Failing = h.Trouble != "" || h.AgeSeconds > stalledAge.Seconds()
 	return &h

@@ -22,3 +22,13 @@ func TestABackupThatFailsOrStallsIsInTheVerdict(t *testing.T) {
 		}
 	}
 }
+
+func TestOneFailedAttemptFailsOnlyABackupThatIsBehind(t *testing.T) {
+	now := time.Unix(1e9, 0)
+	for complete, failing := range map[time.Time]bool{now.Add(-5 * time.Second): false, now.Add(-20 * time.Second): true, {}: true} {
+		b := &Backup{Now: now, LastFailure: "the bucket is away", Complete: map[topology.Shard]time.Time{0: complete}}
+		if h := summarizeBackup(Roster{Shards: 1}, []Answer{{Status: Node{Backup: b}}}); h.Fails() != failing || (h.Trouble != "") != failing {
+			t.Errorf("a backup that has reached %v gives %+v", complete, h)
+		}
+	}
+}

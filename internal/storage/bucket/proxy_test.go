@@ -2,8 +2,11 @@ package bucket
 
 import (
 	"errors"
+	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
+	"sync/atomic"
 	"testing"
 )
 
@@ -18,6 +21,42 @@ func TestOnlyAnS3ServersOwn404IsAMissingObject(t *testing.T) {
 		}
 		if server.Close(); err == nil || errors.Is(err, ErrNotFound) != missing {
 			t.Errorf("%q gives %v", body, err)
+		}
+	}
+}
+
+func TestAReplyThatBreaksOffIsAskedForAgain(t *testing.T) {
+	t.Setenv("AWS_ACCESS_KEY_ID", "test")
+	t.Setenv("AWS_SECRET_ACCESS_KEY", "test")
+	const body = "<ListBucketResult><Contents><Key>p/k</Key></Contents></ListBucketResult>"
+	whole := fmt.Sprintf("HTTP/1.1 200 OK\r\nConnection: close\r\nLast-Modified: Mon, 02 Jan 2006 15:04:05 GMT\r\nContent-Length: %d\r\n\r\n%s", len(body), body)
+	for _, sent := range []int{len("HTTP/1.1 200 OK\r\n"), len(whole) - 30} {
+		var breaks atomic.Int32
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			conn, _, _ := http.NewResponseController(w).Hijack()
+			reply := whole
+			if breaks.Add(-1) >= 0 {
+				reply = whole[:sent]
+			}
+			_, _ = io.WriteString(conn, reply)
+			_ = conn.Close()
+		}))
+		defer server.Close()
+		b, err := Open("s3://backups/p?region=r&endpoint=" + server.URL)
+		if err != nil {
+			t.Fatal(err)
+		}
+		breaks.Store(1)
+		if data, err := b.Get(t.Context(), "k"); err != nil || string(data) != body {
+			t.Errorf("after one break at byte %d, an object is %q, %v", sent, data, err)
+		}
+		breaks.Store(1)
+		if found, err := b.List(t.Context(), "", ""); err != nil || len(found) != 1 {
+			t.Errorf("after one break at byte %d, a listing is %v, %v", sent, found, err)
+		}
+		breaks.Store(100)
+		if _, err := b.Get(t.Context(), "k"); err == nil || errors.Is(err, io.ErrUnexpectedEOF) {
+			t.Errorf("breaks at byte %d pass for a short object: %v", sent, err)
 		}
 	}
 }

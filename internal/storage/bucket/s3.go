@@ -67,19 +67,32 @@ func openS3(u *url.URL) (Bucket, error) {
 	return &s3{minio.Core{Client: client}, u.Host, strings.TrimPrefix(strings.Trim(u.Path, "/")+"/", "/")}, nil
 }
 
-// An s3Transport fails on a 404 that S3 has not given, such as a proxy's. The library would take that for a missing object.
+// An s3Transport reads each reply to its end, as the library repeats no request whose reply has begun. It also
+// fails on a 404 that S3 has not given, such as a proxy's. The library would take that for a missing object.
 type s3Transport struct{ http.RoundTripper }
 
+// A wholeBody is that of a reply that has been read.
+type wholeBody struct{ *bytes.Buffer }
+
+func (wholeBody) Close() error { return nil }
+
 func (t s3Transport) RoundTrip(request *http.Request) (*http.Response, error) {
+	var body wholeBody
 	reply, err := t.RoundTripper.RoundTrip(request)
-	if err != nil || reply.StatusCode != http.StatusNotFound {
-		return reply, err
+	if err == nil {
+		body.Buffer = bytes.NewBuffer(make([]byte, 0, min(max(reply.ContentLength, 0), 64<<20)+bytes.MinRead))
+		_, err = body.ReadFrom(progressReader{request.Context(), reply.Body})
+		_ = reply.Body.Close()
 	}
-	body, err := io.ReadAll(io.LimitReader(reply.Body, 64<<10))
-	if _ = reply.Body.Close(); err != nil || xml.Unmarshal(body, new(minio.ErrorResponse)) != nil {
+	switch {
+	case errors.Is(err, io.ErrUnexpectedEOF): // which would say that the object is short
+		return nil, errors.New("the connection broke before the reply had ended")
+	case err != nil:
+		return nil, err
+	case reply.StatusCode == http.StatusNotFound && xml.Unmarshal(body.Bytes(), new(minio.ErrorResponse)) != nil:
 		return nil, errors.New("the reply is a 404, but not that of an S3 server")
 	}
-	reply.Body = io.NopCloser(bytes.NewReader(body))
+	reply.Body = body
 	return reply, nil
 }
 
@@ -123,16 +136,16 @@ func (s *s3) GetRange(ctx context.Context, name string, offset, bytes int64) ([]
 }
 
 func (s *s3) get(ctx context.Context, name string, options minio.GetObjectOptions) ([]byte, error) {
-	body, info, _, err := s.client.GetObject(ctx, s.bucket, s.prefix+name, options)
+	body, _, _, err := s.client.GetObject(ctx, s.bucket, s.prefix+name, options)
 	if err != nil {
 		return nil, s.explain(name, err)
 	}
 	defer func() { _ = body.Close() }()
-	data := bytes.NewBuffer(make([]byte, 0, min(max(info.Size, 0), 64<<20)+bytes.MinRead))
-	if _, err = data.ReadFrom(progressReader{ctx, body}); errors.Is(err, io.ErrUnexpectedEOF) { // which would say that the object is short
-		err = errors.New("the connection broke before the reply had ended")
+	if whole, ok := body.(wholeBody); ok {
+		return whole.Bytes(), nil
 	}
-	return data.Bytes(), s.explain(name, err)
+	data, err := io.ReadAll(body)
+	return data, s.explain(name, err)
 }
 
 func (s *s3) List(ctx context.Context, folder, after string) (objects []Object, _ error) {

@@ -73,6 +73,7 @@ func Run(ctx context.Context, o Options, output *Output) error {
 			home, _ := m.Home(p)
 			before := keys
 			err = command.Entries(bank, p.Name, m.Date.Time().UnixMilli(), func(e *rdb.Entry) error {
+				output.done.Filling = output.done.Filling || string(p.Name) == event.RestoreKey
 				if o.Match != "" && !command.Matches([]byte(o.Match), e.Key) {
 					return nil
 				}
@@ -80,7 +81,6 @@ func Run(ctx context.Context, o Options, output *Output) error {
 				return o.Format(out, e, home)
 			})
 			if keys > before {
-				output.done.Filling = output.done.Filling || string(p.Name) == event.RestoreKey
 				lacking = slices.DeleteFunc(lacking, func(name []byte) bool { return bytes.Equal(name, p.Name) })
 			}
 			return err

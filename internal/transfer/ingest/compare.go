@@ -39,12 +39,8 @@ func (c *comparison) count(items ...*load.Item) {
 
 // compare succeeds after a walk that had nothing to mend, and that met as many keys as the source says it has.
 func (p *pass) compare(catchUp func() ([]*load.Part, error)) error {
-	if s := p.source.server(); s != nil && s.IsHomestead() {
-		if err := p.awaitSends(p.crew.ctx, s); err != nil {
-			return err
-		} else if err := load.Pause(p.crew.ctx, stalenessBound); err != nil { // as its SCAN and count may be that old
-			return err
-		}
+	if err := p.awaitHomestead(); err != nil {
+		return err
 	}
 	before, err := catchUp()
 	// What a following import finds at first may have changed long ago, without a notice.

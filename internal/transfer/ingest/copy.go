@@ -36,6 +36,11 @@ func (p *pass) copy(ctx context.Context) (err error) {
 		return err
 	}
 	defer w.stop()
+	if p.CutOver == nil { // so a key that changed after its copy would fail the comparison
+		if err := p.awaitHomestead(); err != nil {
+			return err
+		}
+	}
 	if err := p.walk("Copying"); err != nil {
 		return err
 	}

@@ -38,6 +38,8 @@ type Options struct {
 	CheckOnly bool
 	// WaitingSends counts those of a Homestead that is the source. With an error, there may be more.
 	WaitingSends func(context.Context, *load.Server) (int, error)
+	// CopyOnceIDs gives the cluster those of such a source.
+	CopyOnceIDs func(context.Context, *load.Server) error
 	// CutOver, unless nil, has it follow the source's changes. It is called once the first copy is
 	// finished, and returns a channel that is closed when the operator asks for the cut-over.
 	CutOver func() <-chan struct{}
@@ -104,7 +106,11 @@ func (j *job) importKeys(ctx context.Context) (err error) {
 	if err := j.untilUndisturbed(ctx, (*pass).check); err != nil || j.CheckOnly {
 		return err
 	}
-	if err = j.untilUndisturbed(ctx, (*pass).copy); err == nil {
+	err = j.untilUndisturbed(ctx, (*pass).copy)
+	if s := j.source.server(); err == nil && s != nil && s.IsHomestead() {
+		err = j.CopyOnceIDs(ctx, s)
+	}
+	if err == nil {
 		err = j.ledger.finish() // before the verdict, as the keys are the application's from then on
 	}
 	if err != nil {

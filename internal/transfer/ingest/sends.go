@@ -8,6 +8,16 @@ import (
 	"github.com/homestead-db/homestead/internal/transfer/load"
 )
 
+// awaitHomestead returns once a source that is one shows all that its clients have done so far.
+func (p *pass) awaitHomestead() error {
+	if s := p.source.server(); s == nil || !s.IsHomestead() {
+		return nil
+	} else if err := p.awaitSends(p.crew.ctx, s); err != nil {
+		return err
+	}
+	return load.Pause(p.crew.ctx, stalenessBound) // as its SCAN and count may be that old
+}
+
 // awaitSends returns once a Homestead has delivered its sends. One that waits is in no key, though the write that paid for it is.
 func (j *job) awaitSends(ctx context.Context, source *load.Server) error {
 	const patience = 2 * time.Minute

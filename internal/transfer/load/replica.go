@@ -8,6 +8,7 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
+	"syscall"
 
 	"github.com/redis/go-redis/v9"
 )
@@ -18,12 +19,13 @@ type position struct {
 	offset  int64
 	// primary is the address of a replica's.
 	primary string
+	info    map[string]string
 }
 
 func positionOf(ctx context.Context, node *redis.Client) (p position, err error) {
 	sections, err := node.InfoMap(ctx, "replication").Result()
 	info := sections["Replication"]
-	p.history = info["master_replid"]
+	p.history, p.info = info["master_replid"], info
 	p.offset, _ = strconv.ParseInt(info["master_repl_offset"], 10, 64) // which the server wrote
 	if err != nil || info["role"] == "master" {
 		return p, err
@@ -49,6 +51,9 @@ func (s *Server) awaitPrimary(ctx context.Context) error {
 			return fmt.Errorf("it is a replica, and only its primary, %s, can tell whether it has every write: %w", o.Addr, err)
 		}
 	}
+	if err == nil {
+		err = s.requireNoSuccessor(ctx, goal.info)
+	}
 	for err == nil {
 		var now position
 		if now, err = positionOf(ctx, s.seed); err == nil && now.history == goal.history && now.offset >= goal.offset {
@@ -60,33 +65,39 @@ func (s *Server) awaitPrimary(ctx context.Context) error {
 	return err
 }
 
-// requireNoSuccessor asks the replicas that a primary has lost. Sentinel promotes one some seconds before it tells the primary.
+// requireNoSuccessor asks the replicas that a primary has lost. Sentinel may promote one at any time, and tells the primary only later.
 func (s *Server) requireNoSuccessor(ctx context.Context, info map[string]string) error {
+	const silentSeconds = 3 // as a link that has stalled is listed for a minute
 	linked := map[string]bool{}
 	for i := 0; info[fmt.Sprint("slave", i)] != ""; i++ {
 		replica, _ := url.ParseQuery(strings.ReplaceAll(info[fmt.Sprint("slave", i)], ",", "&")) // which the server wrote
 		addr := net.JoinHostPort(replica.Get("ip"), replica.Get("port"))
-		linked[addr] = true
+		lag, _ := strconv.Atoi(replica.Get("lag"))
+		linked[addr] = replica.Get("state") != "online" || lag < silentSeconds
 		s.replicas.Store(addr, nil)
 	}
 	for addr := range s.replicas.Range {
 		o := s.Options
 		if o.Addr = addr.(string); linked[o.Addr] {
 			continue
-		} else if succeeds(ctx, o, info["master_replid"]) {
-			return fmt.Errorf("its replica %s has become a primary, and may be taking the writes", o.Addr)
+		} else if err := requireUnpromoted(ctx, o, info["master_replid"]); err != nil {
+			return err
 		}
-		s.replicas.Delete(addr)
 	}
 	return nil
 }
 
-// succeeds reports whether a server answers, and is a primary that has gone on from some history.
-func succeeds(ctx context.Context, o redis.Options, history string) bool {
-	ctx, cancel := context.WithTimeout(ctx, surveyTime)
+// requireUnpromoted fails if a replica has gone on from its primary's history, or is cut off and so may have.
+func requireUnpromoted(ctx context.Context, o redis.Options, history string) error {
+	ctx, cancel := context.WithTimeout(ctx, probeTime)
 	defer cancel()
 	node := redis.NewClient(&o)
 	defer func() { _ = node.Close() }()
 	info := node.InfoMap(ctx, "replication")
-	return info.Item("Replication", "role") == "master" && info.Item("Replication", "master_replid2") == history
+	if err := info.Err(); err != nil && !errors.Is(err, syscall.ECONNREFUSED) && !errors.As(err, new(redis.Error)) {
+		return fmt.Errorf("its replica %s is out of reach, and may have become a primary; if it has not, run the same command again: %w", o.Addr, err)
+	} else if info.Item("Replication", "master_replid2") == history {
+		return fmt.Errorf("its replica %s has become a primary, or follows a new one, which may be taking the writes", o.Addr)
+	}
+	return nil
 }

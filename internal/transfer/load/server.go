@@ -21,6 +21,8 @@ const (
 	patience = 2 * time.Minute
 	// The pause before that doubles from one of these to the other.
 	leastPause, longestPause = 20 * time.Millisecond, time.Second
+	// probeTime is how long a server that may be gone holds up a question.
+	probeTime = 5 * time.Second
 	// Workers pipelines at once keep a cluster busy across its round trips.
 	Workers = 32
 )
@@ -40,7 +42,7 @@ type Server struct {
 	clock atomic.Pointer[Clock]
 
 	detour detour
-	// replicas has the addresses of those that a standalone primary has been seen to have.
+	// replicas has the addresses of those that a standalone server, or its primary, has been seen to have.
 	replicas sync.Map
 }
 
@@ -59,10 +61,14 @@ func Dial(ctx context.Context, o redis.Options) (*Server, error) {
 	s.Options, s.seed = o, redis.NewClient(new(o))
 	s.nodes = []*redis.Client{s.seed}
 	if s.Info["cluster_enabled"] == "1" {
+		var slots func(context.Context) ([]redis.ClusterSlot, error)
+		if s.IsHomestead() {
+			slots = s.slots
+		}
 		s.cluster = redis.NewClusterClient(&redis.ClusterOptions{
 			Addrs: []string{o.Addr}, Username: o.Username, Password: o.Password, TLSConfig: o.TLSConfig, ClientName: o.ClientName,
 			Protocol: o.Protocol, MaxRetries: -1, DialerRetries: 1, ReadTimeout: o.ReadTimeout, WriteTimeout: o.WriteTimeout,
-			PoolSize: o.PoolSize, ContextTimeoutEnabled: true, DisableRoutingPolicies: true,
+			PoolSize: o.PoolSize, ContextTimeoutEnabled: true, DisableRoutingPolicies: true, ClusterSlots: slots,
 			NewClient: func(node *redis.Options) *redis.Client {
 				node.DB = o.DB // Valkey 9 has databases in a cluster too
 				return redis.NewClient(node)
@@ -132,6 +138,20 @@ func (s *Server) findNodes(ctx context.Context) {
 			}
 		}
 	}
+}
+
+// slots asks any of a Homestead's nodes. The cluster's client would ask only those that lead a shard.
+func (s *Server) slots(ctx context.Context) (slots []redis.ClusterSlot, err error) {
+	ask := func(node *redis.Client) (err error) {
+		ctx, cancel := context.WithTimeout(ctx, probeTime)
+		defer cancel()
+		slots, err = node.ClusterSlots(ctx).Result()
+		return err
+	}
+	if err = ask(s.seed); passing(err) {
+		err = s.atAnyNode(ask)
+	}
+	return slots, err
 }
 
 // IsHomestead reports whether the server is one.

@@ -1,0 +1,80 @@
+package restore
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"slices"
+
+	"github.com/redis/go-redis/v9"
+
+	"github.com/homestead-db/homestead/internal/backup"
+	"github.com/homestead-db/homestead/internal/backup/archive"
+	"github.com/homestead-db/homestead/internal/backup/pull"
+	"github.com/homestead-db/homestead/internal/redis/command"
+	outcomes "github.com/homestead-db/homestead/internal/storage/once"
+	"github.com/homestead-db/homestead/internal/storage/store"
+	"github.com/homestead-db/homestead/internal/transfer/load"
+)
+
+// This file reads what a running cluster stores beside its keys.
+
+const captureRate = 128 << 20
+
+// eachPresent visits some partitions as they are now, or else all.
+func eachPresent(ctx context.Context, cluster *pull.Cluster, names [][]byte, scratch string, log io.Writer, visit func(*archive.Partition) error) error {
+	present, remove, err := backup.Capture(ctx, cluster, names, scratch, log)
+	if err != nil {
+		return err
+	}
+	for _, shard := range present.ShardsRead() {
+		if err = present.Each(ctx, shard, visit); err != nil {
+			break
+		}
+	}
+	return errors.Join(err, remove())
+}
+
+// CopyOnceIDs gives one cluster those of another, with their replies. If it lacks the rights or the way, it only says so.
+func CopyOnceIDs(ctx context.Context, from redis.Options, to *load.Server, scratch string, log io.Writer) error {
+	source, err := dialForIDs(ctx, from, to)
+	if errors.Is(err, errNoWay) || errors.Is(err, pull.ErrEarlyFormat) || redis.HasErrorPrefix(err, "NOPERM") {
+		_, _ = fmt.Fprintf(log, "The source's ONCE ids are not imported, so a request that is repeated here runs again: %v\n", err)
+		return nil
+	} else if err != nil {
+		return fmt.Errorf("copying ONCE ids: %w", err)
+	}
+	defer source.Close()
+	loader := to.NewLoader(ctx)
+	err = eachPresent(ctx, source, nil, scratch, log, func(p *archive.Partition) error {
+		u := &user{name: p.Name, Load: command.Loadable(p.Effects, nil, source.Began.Time().UnixMilli())}
+		// A marker would erase the replies that the user already has in the cluster.
+		u.Writes = slices.DeleteFunc(u.Writes, func(w store.Write) bool { return w.Space != store.Outcomes || outcomes.IsMarker(w.Key) })
+		u.ErasedAt = math.MaxInt64
+		for _, piece := range u.pieces(pieceBytes, pieceWrites) {
+			if err := loader.Do(u.name, u.step(0, command.LoadPut, piece.effects), nil); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	return cmp.Or(loader.Flush(), err)
+}
+
+var errNoWay = errors.New("none of the source's nodes can be reached directly")
+
+func dialForIDs(ctx context.Context, from redis.Options, to *load.Server) (*pull.Cluster, error) {
+	nobody := &user{name: []byte(NoteKey), Load: command.Load{ErasedAt: math.MaxInt64}}
+	if err := do(ctx, to, nobody.step(0, command.LoadPut, nil)...).Err(); err != nil {
+		return nil, err
+	}
+	source, err := pull.Dial(ctx, from, captureRate)
+	if err == nil && !slices.ContainsFunc(source.AllRegions(), func(region string) bool { return source.Reach(ctx, region) != "" }) {
+		source.Close()
+		return nil, cmp.Or(ctx.Err(), errNoWay)
+	}
+	return source, err
+}
