@@ -10,7 +10,6 @@ import (
 	"testing"
 
 	"github.com/homestead-db/homestead/internal/core/founding"
-	"github.com/homestead-db/homestead/internal/lab/knownbug"
 	"github.com/homestead-db/homestead/internal/node/config"
 	"github.com/homestead-db/homestead/internal/storage/anchor"
 	"github.com/homestead-db/homestead/internal/transport/resolver"
@@ -44,17 +43,15 @@ func TestAddressesOutliveARestartButLeadNoCopyToItsOriginal(t *testing.T) {
 	t.Setenv("XDG_CACHE_HOME", t.TempDir())
 	c := smallCluster()
 	original := config.Process{Cluster: c, Self: c.Nodes[0], Dir: t.TempDir(), TokenKey: []byte("key")}
-	gateway := config.Process{Cluster: c, TokenKey: original.TokenKey}
 	if err := os.Mkdir(filepath.Join(original.Dir, logFolder), 0o700); err != nil {
 		t.Fatal(err)
 	}
-	for _, p := range []config.Process{original, gateway} {
-		if resolvesIn(t, p, 1, false) || !resolvesIn(t, p, 1, true) || !resolvesIn(t, p, 1, false) {
-			t.Errorf("process %d does not go by what its last run knew", p.Self.ID)
-		}
-		if p.TokenKey = []byte("another"); resolvesIn(t, p, 1, false) {
-			t.Errorf("process %d has kept its addresses with another token key", p.Self.ID)
-		}
+	if resolvesIn(t, original, 1, false) || !resolvesIn(t, original, 1, true) || !resolvesIn(t, original, 1, false) {
+		t.Error("a node does not go by what its last run knew")
+	}
+	rekeyed := original
+	if rekeyed.TokenKey = []byte("another"); resolvesIn(t, rekeyed, 1, false) {
+		t.Error("a node has kept its addresses with another token key")
 	}
 	if resolvesIn(t, original, 2, false) {
 		t.Error("a node of another founding has kept the addresses")
@@ -71,16 +68,9 @@ func TestAddressesOutliveARestartButLeadNoCopyToItsOriginal(t *testing.T) {
 
 // The names have been pointed at a restored cluster between the two runs.
 func TestAGatewayWithoutNameServersLeavesAClusterThatItsNamesHaveLeft(t *testing.T) {
-	if runtime.GOOS != "linux" {
-		t.Skip("a gateway saves addresses only on Linux")
-	}
 	t.Setenv("XDG_CACHE_HOME", t.TempDir())
 	gateway := config.Process{Cluster: smallCluster(), TokenKey: []byte("key")}
-	resolvesIn(t, gateway, 1, true)
-	stays := resolvesIn(t, gateway, 2, false)
-	knownbug.Expect(t, "gateway-stays-without-name-servers", func(t testing.TB) {
-		if stays {
-			t.Error("it goes to the original's addresses")
-		}
-	})
+	if !resolvesIn(t, gateway, 1, true) || resolvesIn(t, gateway, 2, false) || !resolvesIn(t, gateway, 2, true) {
+		t.Error("it does not go by the name servers alone")
+	}
 }

@@ -16,7 +16,7 @@ import (
 )
 
 // errOutlived ends a gateway's run, so that it starts afresh.
-var errOutlived = errors.New("the cluster has been founded again, or its names lead elsewhere than the saved addresses did")
+var errOutlived = errors.New("the cluster has been founded again")
 
 // outlive does that, and does not block.
 func (n *node) outlive() {

@@ -4,11 +4,8 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"net/netip"
 	"path/filepath"
-	"slices"
 
-	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/node/config"
 	"github.com/homestead-db/homestead/internal/storage/marks"
 	"github.com/homestead-db/homestead/internal/sys/atomicfile"
@@ -19,14 +16,7 @@ import (
 func CheckPaths(p *config.Process) error {
 	const remedy = "set XDG_CACHE_HOME to a folder that it can write"
 	if p.IsGateway() {
-		if !usesNames(p.Cluster) {
-			return nil
-		}
-		dir, err := gatewayCache()
-		if err == nil {
-			err = atomicfile.Try(dir)
-		}
-		return explain(err, "the gateway saves the nodes' IP addresses in its cache: "+remedy)
+		return nil
 	}
 	problems := []error{
 		explain(atomicfile.Try(p.Dir), "it is the node's `dir`"),
@@ -45,11 +35,4 @@ func explain(err error, why string) error {
 		return nil
 	}
 	return fmt.Errorf("%w; %s", err, why)
-}
-
-func usesNames(c *topology.Cluster) bool {
-	return slices.ContainsFunc(slices.Concat(c.Nodes, c.Newcomers), func(n topology.Node) bool {
-		_, err := netip.ParseAddrPort(n.PeerAddr)
-		return n.PeerAddr != "" && err != nil
-	})
 }

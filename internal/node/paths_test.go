@@ -15,7 +15,7 @@ func TestTheCheckTriesEveryPath(t *testing.T) {
 	for _, trial := range []struct {
 		gateway  bool
 		obstacle string // a file where a folder belongs, which stops root too
-	}{{false, ""}, {false, "data"}, {false, "data/a/store"}, {false, "data/a/log"}, {false, "home"}, {true, ""}, {true, "home"}} {
+	}{{false, ""}, {false, "data"}, {false, "data/a/store"}, {false, "data/a/log"}, {false, "home"}, {true, ""}} {
 		root := t.TempDir()
 		t.Setenv("HOME", filepath.Join(root, "home"))
 		t.Setenv("XDG_CACHE_HOME", filepath.Join(root, "home"))

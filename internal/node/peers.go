@@ -53,9 +53,7 @@ func (n *node) startHost() (stop func(), err error) {
 	options.FirstFormat = func() wire.Version { return n.host.Founding().ID().Format() }
 	options.Announced = n.host.Directory().Announced
 	n.resolver = resolver.New(net.DefaultResolver.LookupHost)
-	if options.Resolver = n.resolver; p.IsGateway() {
-		n.resolver.Misled = n.outlive
-	}
+	options.Resolver = n.resolver
 	stopResolver := n.startResolver(n.host.Founding().ID, n.knownAddresses)
 	if !p.IsGateway() {
 		options.Claim = transport.Identity{Instance: transport.Instance(n.marks.Instance), Address: n.self.PeerAddr}

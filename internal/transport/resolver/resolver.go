@@ -34,11 +34,6 @@ type LookupFunc func(ctx context.Context, host string) (ips []string, err error)
 
 // A Resolver remembers what names have resolved to. Any goroutine may use it.
 type Resolver struct {
-	// Misled is for a process whose scope does not tell a cluster from its copy, and is set before any use.
-	// If it is not nil, one name that has moved voids all saved answers, and it is called if any had been used.
-	// It must not block.
-	Misled func()
-
 	lookup LookupFunc
 
 	mu       sync.Mutex
@@ -72,7 +67,8 @@ func (r *Resolver) Resolve(ctx context.Context, address string) ([]string, error
 	var ips []string
 	var err error
 	if r.await(ctx, host) {
-		ips, err = r.take(host)
+		n := r.known(host)
+		ips, err = n.ips, n.err
 	}
 	if ips == nil {
 		return nil, cmp.Or[error](err, &net.DNSError{Name: host, Err: "the name servers have not answered", UnwrapErr: ctx.Err(), IsTimeout: true})
@@ -112,15 +108,6 @@ func (r *Resolver) known(host string) name {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return *r.names[host]
-}
-
-// take returns a name's last answer, which is about to be used, and the error of its last lookup.
-func (r *Resolver) take(host string) ([]string, error) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	n := r.names[host]
-	r.restored.anyInUse = r.restored.anyInUse || n.saved
-	return n.ips, n.err
 }
 
 // Alive says that the peer at a host:port has been heard from. That ends the backoff, and
@@ -178,7 +165,7 @@ func (r *Resolver) start(host string, n *name) {
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		if n.saved {
-			r.review(host, ips)
+			r.restored.asked(host)
 		}
 		if n.err = err; err == nil {
 			if !slices.Equal(slices.Sorted(slices.Values(ips)), slices.Sorted(slices.Values(n.ips))) {

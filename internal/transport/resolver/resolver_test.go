@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -161,42 +160,6 @@ func TestAnswersOutliveARestartOnlyInTheirScope(t *testing.T) {
 		expect(t, restart(saves[0], "here"), "10.0.0.2", time.Second)
 		servers.set("", time.Millisecond)
 		expect(t, restart(saves[0], "here"), "10.0.0.1", time.Millisecond)
-	})
-}
-
-// restoredGateway has saved the original's addresses. The name servers have no a.test, and lead b.test to a copy after a while.
-func restoredGateway(delay time.Duration, misled func()) *Resolver {
-	r := New(func(_ context.Context, host string) ([]string, error) {
-		if host == "a.test" {
-			return nil, errors.New("no such host")
-		}
-		time.Sleep(delay)
-		return []string{"10.9.9.2"}, nil
-	})
-	r.Misled = misled
-	r.Restore([]byte(`{"scope": "here", "hosts": {"a.test": ["10.0.0.1"], "b.test": ["10.0.0.2"]}}`), "here")
-	r.refresh([]string{"a.test", "b.test"})
-	return r
-}
-
-func TestOneNameThatHasMovedVoidsAllOfAGatewaysSavedAnswers(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		r := restoredGateway(time.Second, func() { t.Error("it was led to the original") })
-		expect(t, r, "", time.Second)
-	})
-}
-
-func TestAGatewayIsToldThatSavedAnswersHaveMisledIt(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var told atomic.Int32
-		r := restoredGateway(30*time.Second, func() { told.Add(1) })
-		time.Sleep(savedPatience)
-		expect(t, r, "10.0.0.1", 0)
-		time.Sleep(30 * time.Second)
-		expect(t, r, "", 0)
-		if told.Load() != 1 {
-			t.Errorf("it was told %d times", told.Load())
-		}
 	})
 }
 

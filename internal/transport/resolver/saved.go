@@ -5,7 +5,6 @@ package resolver
 
 import (
 	"encoding/json"
-	"slices"
 	"sync"
 	"time"
 )
@@ -21,10 +20,9 @@ type saved struct {
 
 // restored is the state of the answers that an earlier run has saved.
 type restored struct {
-	usable   chan struct{}   // closed once they may be used
-	allow    func()          // closes it
-	awaited  map[string]bool // their names whose first lookup has yet to end
-	anyInUse bool
+	usable  chan struct{}   // closed once they may be used
+	allow   func()          // closes it
+	awaited map[string]bool // their names whose first lookup has yet to end
 }
 
 func (s *restored) isUsable() bool {
@@ -53,22 +51,9 @@ func (r *Resolver) Restore(data []byte, scope string) {
 	}
 }
 
-// review weighs the saved answers against a lookup of one of their names, whose ips are nil if it has
-// failed. It needs mu to be held.
-func (r *Resolver) review(host string, ips []string) {
-	s, n := &r.restored, r.names[host]
-	delete(s.awaited, host)
-	if r.Misled != nil && ips != nil && !slices.ContainsFunc(ips, func(ip string) bool { return slices.Contains(n.ips, ip) }) {
-		for _, other := range r.names {
-			if other.saved {
-				other.ips, other.saved = nil, false
-			}
-		}
-		if clear(s.awaited); s.anyInUse {
-			r.Misled()
-		}
-	}
-	if len(s.awaited) == 0 {
+// asked notes that a lookup of one of the saved names has ended.
+func (s *restored) asked(host string) {
+	if delete(s.awaited, host); len(s.awaited) == 0 {
 		s.allow()
 	}
 }

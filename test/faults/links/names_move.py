@@ -1,6 +1,6 @@
 """The nodes' names move to another IP address, three times. First the old address dies, and all must write again within 30 s.
-Then it lives on, as a restored cluster's original would, and the gateway restarts with the addresses that it has saved. While the
-name servers are slow it must never go there. While they are silent it may, but must leave once they answer. Needs root."""
+Then it lives on, as a restored cluster's original would, and the gateway restarts. While the name servers are slow or silent,
+it must never go there, and it must serve once they answer. Needs root."""
 from lib.resolver import *
 
 
@@ -34,7 +34,7 @@ with real(shards=3, tls=True) as c:
 
     def restart_after_a_move(ip):
         c.stop("door")
-        c.start("door")  # which looks up and saves every name
+        c.start("door")  # which looks up every name
         time.sleep(3)
         c.stop("door")
         move(ip)
@@ -49,7 +49,8 @@ with real(shards=3, tls=True) as c:
     restart_after_a_move("10.9.0.4")
     silent.update(SERVERS)
     c.start("door")
-    need(c.wait(lambda: serves(c), 20) and reached(c) == {"10.9.0.3"}, "with silent name servers, the gateway did not serve")
+    need(not c.wait(lambda: reached(c), 20), "with silent name servers, the gateway went to the original")
+    need("name servers" in open(f"{c.dir}/door.log").read(), "its log does not say why it waits")
     silent.clear()
     need(left := c.wait(lambda: reached(c) == {"10.9.0.4"} and serves(c), 90), f"the name servers are back, and the gateway is at {reached(c)}")
-    print(f"all could write {followed} s after the move, and the gateway left the saved addresses {left} s after the name servers came back")
+    print(f"all could write {followed} s after the move, and the gateway served {left} s after the name servers came back")

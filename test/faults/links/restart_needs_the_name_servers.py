@@ -1,5 +1,6 @@
 """The name servers stop answering. Then every node loses power and starts again, and the gateway restarts. No address has changed,
-so all users must be able to write through the gateway within 20 s. Needs root. --control: the name servers answer."""
+so all users must be able to write through the gateway within 20 s. Needs root. --control: the name servers answer.
+--nodes: the gateway keeps running."""
 from lib.resolver import *
 
 
@@ -16,8 +17,9 @@ with real(shards=3, tls=True) as c:
     need(c.wait(lambda: serves(c), 20), "the trial is void: no writes from the start")
     time.sleep(2)
     silent.update(() if "--control" in sys.argv else SERVERS)
-    c.power_off(*c.names(), "door", sig=signal.SIGKILL)
-    c.start(*c.names(), "door")
+    restarted = c.names() + ([] if "--nodes" in sys.argv else ["door"])
+    c.power_off(*restarted, sig=signal.SIGKILL)
+    c.start(*restarted)
     took = c.wait(lambda: serves(c), 40)
     figure = f"all could write {took} s after the restart" if took else "40 s after the restart, the gateway did not serve"
     need(took and took < 20, figure)
