@@ -19,3 +19,7 @@ Another broke the second fix. A server with an append-only file does not tell th
 The third fix counted only missing keys as lost, so it failed once the application had made every key anew. No count can tell that from a restart after which every key has changed.
 
 The fourth believed the number of keys loaded by itself, though those may have been others (`other_keys_snapshot_passes_for_the_data.py`).
+
+The fifth trusted a server's earlier replication id. A primary with a replica writes that into its snapshot, so one that restarted on an old snapshot passed for the same (`old_snapshot_of_a_replicated_source_deletes_the_copies.py`). Now that id counts only in the process that had it. In any other, the import reads first, and stops if most copies differ. So a cluster's failover costs one more walk.
+
+It also knew a Homestead by its fingerprint, which a new founding keeps (`refounded_source_deletes_the_copies.py`). Now each survey passes the last one's session token, and `BADTOKEN` makes the source another server. A resumed import has no token, so it reads first, and stops if most copies differ. `TestAHomesteadThatRefusesItsTokenIsAnotherServer` and `TestAnImportKnowsItsSource` show these two.

@@ -80,6 +80,18 @@ func TestANodeWithoutTheSharedFolderLeavesTheWorkToOthers(t *testing.T) {
 	})
 }
 
+func TestAReplicaThatHasLeftHasNoTrouble(t *testing.T) {
+	withMockShard(t, func(t *testing.T, s *mockShard) {
+		_, troubles := startAgents(t, s, "a", 6)
+		for _, left := range []bool{false, true, false} {
+			s.change(func() { s.dead[6] = left })
+			if pass(15 * time.Second); (troubles() == "") != left {
+				t.Errorf("the troubles are %q (the replica has left: %t)", troubles(), left)
+			}
+		}
+	})
+}
+
 func TestChangesAreStoredWhileNoCopyCanBeMade(t *testing.T) {
 	withMockShard(t, func(t *testing.T, s *mockShard) {
 		folder, troubles := startAgents(t, s, "", 0)

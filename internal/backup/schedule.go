@@ -219,8 +219,9 @@ func (s *standby) run(ctx context.Context) {
 	}
 	for ctx.Err() == nil {
 		r, err := s.source.Describe(ctx)
-		if err != nil {
-			quietSince = time.Now()
+		if err != nil { // the replica has moved away, or its own status says what it waits for
+			s.note(nil)
+			quietSince, s.witnessAt = time.Now(), time.Time{}
 		} else if h, found := s.other(r); found {
 			if quietSince = time.Now().Add(-h.Age); h.Complete > s.reported {
 				s.reported, s.metGap, s.missed = h.Complete, false, false

@@ -177,4 +177,10 @@ func TestRestoringOneUserKeepsTheTotalOfTheirSends(t *testing.T) {
 	}
 	w.expectTool(true, "of 3 partitions", append(restore, "--match", "*", "--break-sends")...)
 	w.awaitText("[-5][5][<nil>]", balances)
+
+	for i := range 7 {
+		w.surely(usWest, "DEL", "{ann}", "{bob}", fmt.Sprint("{large}", i))
+	}
+	w.awaitText("0", func() string { return fmt.Sprint(w.do(usWest, "DBSIZE").Val()) })
+	w.expectTool(false, "has been in use", "restore", "--from", url, "--addr", w.addrIn(usWest))
 }

@@ -140,6 +140,18 @@ func TestAnImportKnowsItsSource(t *testing.T) {
 		m.expectHere(2, "GET", "succeeded")
 	}, "--repl-diskless-sync-delay", "0")
 
+	w.runMove("a primary with a replica, which restarts on an old snapshot", func(m *move) {
+		host, port, _ := net.SplitHostPort(m.source.Addr)
+		m.awaitText("link_status:up", valkeytest.Start(m, "--replicaof", host, port), "INFO", "replication")
+		m.there("SET", "snapshot:1", 1)
+		m.there("SAVE")
+		m.there("MSET", "snapshot:2", 1, "snapshot:3", 1)
+		run := m.follow()
+		m.source.Restart(m)
+		run.cutOver().expect(false, "has restarted or is another server")
+		m.expectAll(usWest, "strong", 1, "snapshot:2", "snapshot:3")
+	}, "--repl-diskless-sync-delay", "0")
+
 	w.runMove("a replica that is promoted some time after it was cut off", func(m *move) {
 		host, port, _ := net.SplitHostPort(m.source.Addr)
 		lost, kept := valkeytest.Start(m, "--replicaof", host, port), valkeytest.Start(m, "--replicaof", host, port)

@@ -134,7 +134,7 @@ func (j *job) write(u *user, fence uint64, steps ...load.Command) load.Command {
 }
 
 func once(u *user, steps ...load.Command) load.Command {
-	return load.Atomically(u.name, []any{"ONCE", "restore " + rand.Text()}, steps...)
+	return load.Atomically(u.name, []any{"ONCE", onceIDPrefix + rand.Text()}, steps...)
 }
 
 // leftKeys reports whether a write has made room, and has more to delete.

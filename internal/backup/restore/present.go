@@ -1,6 +1,7 @@
 package restore
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -15,6 +16,7 @@ import (
 	"github.com/homestead-db/homestead/internal/backup/archive"
 	"github.com/homestead-db/homestead/internal/backup/pull"
 	"github.com/homestead-db/homestead/internal/redis/command"
+	"github.com/homestead-db/homestead/internal/redis/event"
 	outcomes "github.com/homestead-db/homestead/internal/storage/once"
 	"github.com/homestead-db/homestead/internal/storage/store"
 	"github.com/homestead-db/homestead/internal/transfer/load"
@@ -38,6 +40,51 @@ func eachPresent(ctx context.Context, cluster *pull.Cluster, names [][]byte, scr
 	return errors.Join(err, remove())
 }
 
+func reachable(ctx context.Context, c *pull.Cluster) bool {
+	return slices.ContainsFunc(c.AllRegions(), func(region string) bool { return c.Reach(ctx, region) != "" })
+}
+
+// onceIDPrefix begins those of a restore's own writes.
+const onceIDPrefix = "restore "
+
+var errEmptied = errors.New("the cluster has been in use, and its sends or ONCE ids would make restored and repeated ones pass for having run; " +
+	"begin with a new cluster, or restore its users with --match '*'")
+
+// refuseEmptied looks into a cluster that may have had the backup's users: the backup's own, or one that a restore has been to.
+func (j *job) refuseEmptied(ctx context.Context, a *archive.Archive) (err error) {
+	var f fence
+	if j.fences {
+		f, err = j.readFence(ctx)
+	}
+	own := a.Cluster == j.cluster.Cluster
+	if err != nil || f.is(event.Raised) || !own && !f.is(event.Lifted) {
+		return err
+	} else if note, err := j.readNoteOrRefuse(ctx); err != nil || written(note) {
+		return err
+	}
+	if reachable(ctx, j.cluster) {
+		err = eachPresent(ctx, j.cluster, nil, j.Scratch, io.Discard, j.refuseUsed)
+	} else if own {
+		err = errEmptied
+	}
+	if note, _ := j.readNote(ctx); written(note) { // by another machine, just now
+		return nil
+	}
+	return err
+}
+
+// refuseUsed allows the ids of a user who has been erased, as the erasure may have had one.
+func (j *job) refuseUsed(p *archive.Partition) error {
+	u := j.userOf(p)
+	clients := func(w store.Write) bool { return isOnceID(w) && !bytes.Contains(w.Key, []byte(onceIDPrefix)) }
+	if command.DigestOfSends(p.Effects) != 0 || u.ErasedAt == 0 && slices.ContainsFunc(u.Writes, clients) {
+		return errEmptied
+	}
+	return nil
+}
+
+func isOnceID(w store.Write) bool { return w.Space == store.Outcomes && !outcomes.IsMarker(w.Key) }
+
 // CopyOnceIDs gives one cluster those of another, with their replies. If it lacks the rights or the way, it only says so.
 func CopyOnceIDs(ctx context.Context, from redis.Options, to *load.Server, scratch string, log io.Writer) error {
 	source, err := dialForIDs(ctx, from, to)
@@ -52,7 +99,7 @@ func CopyOnceIDs(ctx context.Context, from redis.Options, to *load.Server, scrat
 	err = eachPresent(ctx, source, nil, scratch, log, func(p *archive.Partition) error {
 		u := &user{name: p.Name, Load: command.Loadable(p.Effects, nil, source.Began.Time().UnixMilli())}
 		// A marker would erase the replies that the user already has in the cluster.
-		u.Writes = slices.DeleteFunc(u.Writes, func(w store.Write) bool { return w.Space != store.Outcomes || outcomes.IsMarker(w.Key) })
+		u.Writes = slices.DeleteFunc(u.Writes, func(w store.Write) bool { return !isOnceID(w) })
 		u.ErasedAt = math.MaxInt64
 		for _, piece := range u.pieces(pieceBytes, pieceWrites) {
 			if err := loader.Do(u.name, u.step(0, command.LoadPut, piece.effects), nil); err != nil {
@@ -72,7 +119,7 @@ func dialForIDs(ctx context.Context, from redis.Options, to *load.Server) (*pull
 		return nil, err
 	}
 	source, err := pull.Dial(ctx, from, captureRate)
-	if err == nil && !slices.ContainsFunc(source.AllRegions(), func(region string) bool { return source.Reach(ctx, region) != "" }) {
+	if err == nil && !reachable(ctx, source) {
 		source.Close()
 		return nil, cmp.Or(ctx.Err(), errNoWay)
 	}

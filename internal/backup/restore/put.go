@@ -48,7 +48,7 @@ func (s *sender) put(p *archive.Partition, nonce uint64, resumes bool) error {
 	fenced := s.fences && (len(pieces) > 1 || p.Fenced())
 	var stages [][]load.Command
 	if fenced { // All runs give the same id, or one could fence a user whom another has finished.
-		stages = append(stages, []load.Command{load.Atomically(u.name, []any{"ONCE", fmt.Sprint("restore ", nonce)}, u.step(nonce, command.LoadFence, nil))})
+		stages = append(stages, []load.Command{load.Atomically(u.name, []any{"ONCE", fmt.Sprint(onceIDPrefix, nonce)}, u.step(nonce, command.LoadFence, nil))})
 	}
 	var first, closing []load.Command
 	for _, piece := range pieces {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/redis/go-redis/v9"
 	"golang.org/x/sync/errgroup"
@@ -27,7 +28,11 @@ type user struct {
 }
 
 func (j *job) userOf(p *archive.Partition) *user {
-	return &user{p.Name, command.Loadable(p.Effects, j.Pattern, j.nowMillis), j.lease, j.Replace}
+	l := command.Loadable(p.Effects, j.Pattern, j.nowMillis)
+	if !j.fences { // so a node may be of v0.7.0, which refuses those notes
+		l.Writes, l.Unkeyed = slices.Delete(l.Writes, l.Unkeyed-l.Feeds, l.Unkeyed), l.Unkeyed-l.Feeds
+	}
+	return &user{p.Name, l, j.lease, j.Replace}
 }
 
 func (u *user) step(nonce uint64, step string, data []byte) load.Command {

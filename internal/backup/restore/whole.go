@@ -130,6 +130,9 @@ func (j *job) restoreWhole(ctx context.Context, a *archive.Archive) error {
 }
 
 func (j *job) fillAll(ctx context.Context, a *archive.Archive) error {
+	if err := j.refuseEmptied(ctx, a); err != nil {
+		return err
+	}
 	note, err := j.raiseFence(ctx, a.AllShards())
 	if err != nil {
 		return err

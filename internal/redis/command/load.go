@@ -203,6 +203,8 @@ type Load struct {
 	// Writes begins with so many that are Unkeyed: a tombstone, ONCE ids and the records of sends.
 	Writes  []store.Write
 	Unkeyed int
+	// Feeds counts the notes of dropped feeds, which are the last of those.
+	Feeds int
 	// Keys counts those among the writes, and Lost those that are left out, as every replica had lost their values.
 	Keys, Lost int
 	ErasedAt   int64
@@ -236,7 +238,7 @@ func Loadable(effects, pattern []byte, nowMillis int64) (l Load) {
 		w.Value = noteOfFeed(w.Value, members)
 		l.Writes = append(l.Writes, w)
 	}
-	l.Unkeyed = len(l.Writes)
+	l.Unkeyed, l.Feeds = len(l.Writes), len(feeds)
 	redactOutcomes(l.Writes)
 	for w := range store.Writes(effects) {
 		var c record

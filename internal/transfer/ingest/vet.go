@@ -9,7 +9,7 @@ import (
 	"github.com/homestead-db/homestead/internal/transfer/load"
 )
 
-// A stranger is a part of the source that shares no history with any that the import has copied from.
+// A stranger is a part of the source that may lack some of what the import has copied.
 type stranger struct {
 	*load.Part
 	// These are of the import's keys in its slots. Those that differ include those that are gone.
@@ -41,15 +41,18 @@ func (p *pass) vet(ctx context.Context) error {
 		}
 	}
 	for _, s := range strangers {
-		// A key that differs may have been made anew, unless the server began with enough keys, and has most of these unchanged.
-		if all, differing := s.all.Load(), s.differing.size(); 2*differing > all || differing > 0 && 2*s.Loaded <= all {
+		// A key that differs may have been made anew, unless the server began with enough keys or with a known history, and has most of these unchanged.
+		inherits := p.ledger.knowsServer([]string{s.Predecessor})
+		if all, differing := s.all.Load(), s.differing.size(); 2*differing > all || differing > 0 && 2*s.Loaded <= all && !inherits {
 			return fmt.Errorf("the source has restarted or is another server, and has lost or changed %s that this import copied, which stay in the cluster: %s\n"+
 				"If it has kept its data, run the command once with --accept-restart. Otherwise give it its data back, or delete %s to begin a new import, which leaves them alone",
 				progress.Keys(differing), examples(s.differing.all()), p.State)
 		}
 	}
 	for _, part := range p.parts {
-		p.ledger.noteServer(part.IDs)
+		if p.ledger.noteServer(part.IDs); part.Origin != "" {
+			p.ledger.noteServer([]string{part.Origin})
+		}
 	}
 	if p.AcceptRestart = false; p.CheckOnly || p.ledger.empty() {
 		return nil

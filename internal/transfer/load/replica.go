@@ -89,7 +89,7 @@ func (s *Server) requireNoSuccessor(ctx context.Context, info map[string]string)
 
 // requireUnpromoted fails if a replica has gone on from its primary's history, or is cut off and so may have.
 func requireUnpromoted(ctx context.Context, o redis.Options, history string) error {
-	ctx, cancel := context.WithTimeout(ctx, probeTime)
+	ctx, cancel := context.WithTimeout(ctx, surveyTime/2)
 	defer cancel()
 	node := redis.NewClient(&o)
 	defer func() { _ = node.Close() }()

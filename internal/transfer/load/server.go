@@ -4,6 +4,7 @@ package load
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -14,6 +15,8 @@ import (
 	"time"
 
 	"github.com/redis/go-redis/v9"
+
+	"github.com/homestead-db/homestead/internal/base/topology"
 )
 
 const (
@@ -21,8 +24,6 @@ const (
 	patience = 2 * time.Minute
 	// The pause before that doubles from one of these to the other.
 	leastPause, longestPause = 20 * time.Millisecond, time.Second
-	// probeTime is how long a server that may be gone holds up a question.
-	probeTime = 5 * time.Second
 	// Workers pipelines at once keep a cluster busy across its round trips.
 	Workers = 32
 )
@@ -41,7 +42,8 @@ type Server struct {
 	turn  atomic.Uint32
 	clock atomic.Pointer[Clock]
 
-	detour detour
+	detour  detour
+	session session
 	// replicas has the addresses of those that a standalone server, or its primary, has been seen to have.
 	replicas sync.Map
 }
@@ -59,16 +61,18 @@ func Dial(ctx context.Context, o redis.Options) (*Server, error) {
 		o.ClientName = "patient"
 	}
 	s.Options, s.seed = o, redis.NewClient(new(o))
-	s.nodes = []*redis.Client{s.seed}
+	if s.nodes = []*redis.Client{s.seed}; s.IsHomestead() {
+		s.findNodes(ctx)
+	}
 	if s.Info["cluster_enabled"] == "1" {
-		var slots func(context.Context) ([]redis.ClusterSlot, error)
-		if s.IsHomestead() {
-			slots = s.slots
+		var addrs []string // which it asks once all the nodes in its slot map are gone
+		for _, node := range s.nodes[:min(len(s.nodes), 1+topology.CellSize)] {
+			addrs = append(addrs, node.Options().Addr)
 		}
 		s.cluster = redis.NewClusterClient(&redis.ClusterOptions{
-			Addrs: []string{o.Addr}, Username: o.Username, Password: o.Password, TLSConfig: o.TLSConfig, ClientName: o.ClientName,
+			Addrs: addrs, Username: o.Username, Password: o.Password, TLSConfig: o.TLSConfig, ClientName: o.ClientName,
 			Protocol: o.Protocol, MaxRetries: -1, DialerRetries: 1, ReadTimeout: o.ReadTimeout, WriteTimeout: o.WriteTimeout,
-			PoolSize: o.PoolSize, ContextTimeoutEnabled: true, DisableRoutingPolicies: true, ClusterSlots: slots,
+			PoolSize: o.PoolSize, ContextTimeoutEnabled: true, DisableRoutingPolicies: true,
 			NewClient: func(node *redis.Options) *redis.Client {
 				node.DB = o.DB // Valkey 9 has databases in a cluster too
 				return redis.NewClient(node)
@@ -76,7 +80,6 @@ func Dial(ctx context.Context, o redis.Options) (*Server, error) {
 		})
 	}
 	if s.IsHomestead() {
-		s.findNodes(ctx)
 		if o.Addr = s.newerNode(ctx); o.Addr != s.Options.Addr {
 			_ = s.Close()
 			return Dial(ctx, o)
@@ -127,31 +130,33 @@ func addFields(fields map[string]string, text string) {
 	}
 }
 
+// findNodes finds those that lead a shard in the seed's region. If that leaves no spare, it asks for the rest, which takes the admin right.
 func (s *Server) findNodes(ctx context.Context) {
+	add := func(addr string) {
+		if o := s.Options; addr != "" && !slices.ContainsFunc(s.nodes, func(known *redis.Client) bool { return known.Options().Addr == addr }) {
+			o.Addr = addr
+			s.nodes = append(s.nodes, redis.NewClient(&o))
+		}
+	}
 	layout := redis.NewClusterSlotsCmd(ctx, "HS.LAYOUT")
 	_ = s.seed.Process(ctx, layout) // the seed alone will do
 	for _, slots := range layout.Val() {
 		for _, node := range slots.Nodes {
-			if o := s.Options; !slices.ContainsFunc(s.nodes, func(known *redis.Client) bool { return known.Options().Addr == node.Addr }) {
-				o.Addr = node.Addr
-				s.nodes = append(s.nodes, redis.NewClient(&o))
-			}
+			add(node.Addr)
 		}
 	}
-}
-
-// slots asks any of a Homestead's nodes. The cluster's client would ask only those that lead a shard.
-func (s *Server) slots(ctx context.Context) (slots []redis.ClusterSlot, err error) {
-	ask := func(node *redis.Client) (err error) {
-		ctx, cancel := context.WithTimeout(ctx, probeTime)
-		defer cancel()
-		slots, err = node.ClusterSlots(ctx).Result()
-		return err
+	var replicas struct {
+		Nodes []struct{ Region, Addr string }
 	}
-	if err = ask(s.seed); passing(err) {
-		err = s.atAnyNode(ask)
+	if len(s.nodes) <= 2 { // which may be two names for one
+		text, _ := s.seed.Do(ctx, "HS.ADMIN", "REPLICAS").Text()
+		_ = json.Unmarshal([]byte(text), &replicas) // likewise
 	}
-	return slots, err
+	for _, node := range replicas.Nodes {
+		if node.Region == s.Info["region"] {
+			add(node.Addr)
+		}
+	}
 }
 
 // IsHomestead reports whether the server is one.

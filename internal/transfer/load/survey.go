@@ -26,6 +26,10 @@ type Part struct {
 	Client *redis.Client
 	// IDs name its history of writes. A server that shares none with an earlier one need not have that one's data.
 	IDs []string
+	// Predecessor is the ID of a history that it has gone on from, though perhaps from long before that one's end.
+	Predecessor string
+	// Origin is what a later part may give as its Predecessor, beside the IDs.
+	Origin string
 	// Version differs after any event that can change many keys without a notice, or hide some from a SCAN under way.
 	Version string
 	// Reaps says that it deletes the overdue keys that a SCAN meets. Otherwise it may count keys that it does not show.
@@ -76,7 +80,9 @@ func (s *Server) survey(ctx context.Context) ([]*Part, error) {
 			defer cancel()
 			info := node.InfoMap(ctx, "cluster")
 			if p.Version, err = info.Item("Cluster", "cluster_fingerprint"), info.Err(); err == nil {
-				p.IDs = []string{p.Version}
+				err = s.session.identify(ctx, node, p)
+			}
+			if err == nil {
 				p.clock, err = readClock(func() (int64, error) {
 					values, err := Results(node.Do(ctx, Atomically([]byte(rand.Text()), nil, dateCommand())...), 1)
 					return reply{values}.at(0).number(), err
@@ -129,7 +135,12 @@ func describe(ctx context.Context, node *redis.Client, inCluster bool) (p *Part,
 		return nil, errors.New("it is loading its data")
 	}
 	swaps, _, _ := strings.Cut(p.info["cmdstat_swapdb"], ",")
-	p.IDs = slices.DeleteFunc([]string{p.info["master_replid"], p.info["master_replid2"]}, func(id string) bool { return strings.Trim(id, "0") == "" })
+	if history := p.info["master_replid"]; strings.Trim(history, "0") != "" {
+		p.IDs = []string{history, p.info["run_id"] + history}
+	}
+	if earlier := p.info["master_replid2"]; strings.Trim(earlier, "0") != "" { // which a snapshot has too
+		p.IDs, p.Predecessor = append(p.IDs, p.info["run_id"]+earlier), earlier
+	}
 	if p.info["role"] == "master" {
 		p.IDs = append(p.IDs, p.info["run_id"])
 	}
