@@ -1,9 +1,13 @@
-# A gateway stays with a cluster that its names have left
+# A gateway stayed with a cluster that its names had left
 
-**Open. Found by** a model, reviewing [the saved addresses](name-servers.md#restored-copies).
+**Found by** a model, reviewing [the saved addresses](name-servers.md#restored-copies).
 
-**How it shows.** The nodes' names are pointed at a restored cluster with the same token key, while the original runs on. A gateway restarts while no name server answers, and serves the original until one does.
+**The problem.** The nodes' names were pointed at a restored cluster with the same token key, while the original ran on. A gateway restarted while no name server answered, and served the original until one did.
 
-**Why nothing can tell.** Take a second run, in which the names have not moved. The gateway has the same files, and hears the same nodes. Only a name server knows the difference. To wait in both would bring back the outage that saved addresses were made to end. Nor would it keep clients from the original, as a gateway that does not restart stays connected to it.
+**The cause.** It went by the addresses that it had saved. Nothing else could tell: if the names have not moved, the gateway has the same files, and hears the same nodes. So it either serves in both cases, or waits in both.
 
-**Test.** `TestAGatewayWithoutNameServersLeavesAClusterThatItsNamesHaveLeft` is expected to fail.
+**The fix.** It waits. A gateway saves no addresses, and its log says that the name servers have not answered. Nodes still save theirs, as their folders name their founding.
+
+**The cost.** A gateway that restarts during an outage of all name servers serves nobody until that ends, as was already so after a reboot. If it listens at a name, it exits. So `links/restart_needs_the_name_servers.py` now fails, and passes only with `--nodes`. A gateway that keeps running stays with its cluster, as any client's open connection does.
+
+**Tests.** `TestAGatewayWithoutNameServersLeavesAClusterThatItsNamesHaveLeft` and `links/names_move.py`.

@@ -31,9 +31,9 @@ These were weighed, and not built.
 
 ## Restored copies
 
-A copy of a cluster may use the same names for other hosts. Saved answers must not lead it to its original, so they count only in the scope that they were saved in. For a node that is the founding, the token key, the machine's id, and the imprint of the `log` folder, which no copy of files keeps. A restore draws a new founding, so it is enough alone. A gateway has no folder, and starts without a founding. Its scope is the token key and the machine's boot, so after a reboot it needs the name servers once.
+A copy of a cluster may use the same names for other hosts. Saved answers must not lead it to its original, so they count only in the scope that they were saved in. For a node that is the founding, the token key, the machine's id, and the imprint of the `log` folder, which no copy of files keeps. A restore draws a new founding, so it is enough alone. A gateway has no folder, and starts without a founding. In v0.7.0 its scope was the token key and the machine's boot.
 
-That scope does not help a gateway that is pointed at a copy with the same token key, by changing what the names resolve to, and restarts without a reboot. We first thought that it took a failed lookup to mislead it. A review found that a lookup of over 100 ms was enough, as saved answers got the same short grace as any other. With name servers that took 0.5 s, `names_move.py` showed the gateway connected to the old address, where it stayed. A node that listens at its own name had the same fault: it would bind to its former IP address, or exit.
+That scope did not help a gateway that is pointed at a copy with the same token key, by changing what the names resolve to, and restarts without a reboot. We first thought that it took a failed lookup to mislead it. A review found that a lookup of over 100 ms was enough, as saved answers got the same short grace as any other. With name servers that took 0.5 s, `names_move.py` showed the gateway connected to the old address, where it stayed. A node that listens at its own name had the same fault: it would bind to its former IP address, or exit.
 
 | Option | Outcome |
 |---|---|
@@ -42,6 +42,6 @@ That scope does not help a gateway that is pointed at a copy with the same token
 | **One moved name voids all of a gateway's saved answers** | Chosen, as a copy may lack some of the names. Nodes keep theirs: a pod's own name moves at each restart. |
 | Close only the misled gateway's connections | Not built. A dial that is under way would slip through. The gateway starts again, as it does for a new founding: 4 s after the name servers returned. |
 
-[One case is left](bug-gateway-stays-without-name-servers.md), and cannot be told from a plain outage: the names have moved, and no name server answers. The gateway then serves the original until one does. The manual says to delete its file then.
+One case was left, and cannot be told from a plain outage: the names have moved, and no name server answers. So gateways [no longer save any answers](bug-gateway-stays-without-name-servers.md).
 
 **Tests.** `test/faults/links/names_move.py`, those of `transport/resolver`, `TestAPeerIsDialledAgainWhileTheNameServersFail`, and `TestAddressesOutliveARestartButLeadNoCopyToItsOriginal`.
