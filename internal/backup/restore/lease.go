@@ -12,7 +12,6 @@ import (
 	"github.com/redis/go-redis/v9"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/homestead-db/homestead/internal/redis/command"
 	"github.com/homestead-db/homestead/internal/transfer/load"
 )
 
@@ -107,7 +106,7 @@ func (j *job) revoke(ctx context.Context, field, entry string) error {
 
 // note sets a field of the note, unless the lease has run out.
 func (j *job) note(ctx context.Context, field, value string) error {
-	check := (&user{name: []byte(NoteKey), lease: j.lease}).step(0, command.LoadPut, nil)
+	check := idleStep([]byte(NoteKey), j.lease)
 	return do(ctx, j.near, load.Atomically([]byte(NoteKey), nil, check, load.Command{"HSET", NoteKey, field, value})...).Err()
 }
 

@@ -114,8 +114,7 @@ func CopyOnceIDs(ctx context.Context, from redis.Options, to *load.Server, scrat
 var errNoWay = errors.New("none of the source's nodes can be reached directly")
 
 func dialForIDs(ctx context.Context, from redis.Options, to *load.Server) (*pull.Cluster, error) {
-	nobody := &user{name: []byte(NoteKey), Load: command.Load{ErasedAt: math.MaxInt64}}
-	if err := do(ctx, to, nobody.step(0, command.LoadPut, nil)...).Err(); err != nil {
+	if err := do(ctx, to, idleStep([]byte(NoteKey), nil)...).Err(); err != nil {
 		return nil, err
 	}
 	source, err := pull.Dial(ctx, from, captureRate)

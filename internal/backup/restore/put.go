@@ -27,7 +27,7 @@ const maxWaiting, maxWaitingBytes = 256, 64 << 20
 func (s *sender) put(p *archive.Partition, nonce uint64, resumes bool) error {
 	u := s.userOf(p)
 	if p.Erased && resumes { // so an earlier run may have written some of their keys
-		if err := s.erase(s.ctx, erasedUser(u.name, u.ErasedAt)); err != nil {
+		if err := s.erase(s.ctx, s.erasedUser(u.name, u.ErasedAt)); err != nil {
 			return err
 		}
 		u.ErasedAt = math.MaxInt64
@@ -140,7 +140,7 @@ func (j *job) repeatErasures(ctx context.Context, shard topology.Shard) error {
 	}
 	s := j.newSender(ctx)
 	for name, atMillis := range erasures {
-		u := erasedUser([]byte(name), atMillis)
+		u := j.erasedUser([]byte(name), atMillis)
 		if err := s.send(j.near, u.name, u.step(0, command.LoadPut, nil), func(reply *redis.Cmd) error {
 			if reply.Err() != nil {
 				return unlessErased(reply)
@@ -154,8 +154,8 @@ func (j *job) repeatErasures(ctx context.Context, shard topology.Shard) error {
 }
 
 // erasedUser returns one whose steps fail once the cluster has an erasure too.
-func erasedUser(name []byte, atMillis int64) *user {
-	return &user{name: name, Load: command.Load{ErasedAt: atMillis - 1}}
+func (j *job) erasedUser(name []byte, atMillis int64) *user {
+	return &user{name: name, Load: command.Load{ErasedAt: atMillis - 1}, lease: j.lease}
 }
 
 // erase deletes the keys first. The tombstone says that all is done, should this run be interrupted too.

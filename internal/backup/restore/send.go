@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/redis/go-redis/v9"
@@ -41,6 +42,11 @@ func (u *user) step(nonce uint64, step string, data []byte) load.Command {
 		words = append(words, u.lease)
 	}
 	return words
+}
+
+// idleStep returns a write that stores nothing. With a lease, it fails as any other step of that would.
+func idleStep(name []byte, l *lease) load.Command {
+	return (&user{name: name, Load: command.Load{ErasedAt: math.MaxInt64}, lease: l}).step(0, command.LoadPut, nil)
 }
 
 // A piece is the effects of one HS.LOAD.

@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"math"
 	"math/rand/v2"
 	"os"
 	"slices"
@@ -15,6 +17,7 @@ import (
 	"github.com/redis/go-redis/v9"
 
 	"github.com/homestead-db/homestead/internal/backup/archive"
+	"github.com/homestead-db/homestead/internal/base/partition"
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/stream"
 	"github.com/homestead-db/homestead/internal/redis/command"
@@ -45,12 +48,51 @@ type plan struct {
 	cluster, founding string
 	at                stream.Date
 	nonce             uint64
+	// token is a session's from before the first write. v0.7.0 noted none.
+	token string
 }
 
-const planLayout = "%q %q %d %d"
+const planLayout = "%q %q %d %d %s"
 
 func (p plan) String() string {
-	return fmt.Sprintf(planLayout, p.cluster, p.founding, int64(p.at), p.nonce)
+	return strings.TrimSpace(fmt.Sprintf(planLayout, p.cluster, p.founding, int64(p.at), p.nonce, p.token))
+}
+
+func parsePlan(text string) (p plan, ok bool) {
+	_, _ = fmt.Sscanf(text, planLayout, &p.cluster, &p.founding, &p.at, &p.nonce, &p.token)
+	return p, p.String() == text
+}
+
+var errGaveUp = errors.New("the cluster has given up data since this restore began, so it may lack users who count as restored; begin with a new cluster")
+
+// requireWrites fails if any shard of the cluster refuses a plan's token.
+func (j *job) requireWrites(ctx context.Context, p plan) error {
+	probes := map[topology.Shard]load.Command{}
+	for n, shape := 0, j.cluster.Topology(); p.token != "" && len(probes) < shape.Shards; n++ {
+		name := fmt.Append(nil, NoteKey, ":", n)
+		probes[shape.ShardOf(partition.Slot(name))] = load.Atomically(name, []any{"SESSION", p.token}, idleStep(name, nil))
+	}
+	err := j.near.RunAll(ctx, slices.Collect(maps.Values(probes)))
+	if redis.HasErrorPrefix(err, "BADTOKEN") {
+		return errGaveUp
+	}
+	return err
+}
+
+// notePlan leaves no note in a cluster whose restore has been given up.
+func (j *job) notePlan(ctx context.Context, p plan) error {
+	var endless *lease
+	if j.raised {
+		endless = new(lease)
+		endless.untilMillis.Store(math.MaxInt64)
+	}
+	key := []byte(NoteKey)
+	err := do(ctx, j.near, load.Atomically(key, nil, idleStep(key, endless), load.Command{"HSETNX", key, planField, p.String()})...).Err()
+	if redis.HasErrorPrefix(err, command.LoadLiftedCode) {
+		j.raised = false
+		return errRevoked
+	}
+	return err
 }
 
 func (j *job) readNote(ctx context.Context) (map[string]string, error) {
@@ -106,14 +148,20 @@ func (j *job) agree(ctx context.Context, a *archive.Archive, note map[string]str
 		if err := j.open(ctx, a); err != nil {
 			return p, err
 		}
-		if p = (plan{a.Cluster, a.Founding, j.moment.Date, rand.Uint64()}); j.At == archive.Ends {
+		read, err := do(ctx, j.near, load.Atomically([]byte(NoteKey), []any{"READ", "strong"}, load.Command{"EXISTS", NoteKey})...).Slice()
+		if err != nil {
+			return p, err
+		}
+		if p = (plan{a.Cluster, a.Founding, j.moment.Date, rand.Uint64(), fmt.Sprint(read[0])}); j.At == archive.Ends {
 			p.at = j.At
 		}
 		return p, nil
 	}
-	_, err := fmt.Sscanf(note[planField], planLayout, &p.cluster, &p.founding, &p.at, &p.nonce)
-	if err != nil || p.cluster != a.Cluster || p.founding != a.Founding || j.At != archive.Latest && j.At != p.at {
+	p, ok := parsePlan(note[planField])
+	if !ok || p.cluster != a.Cluster || p.founding != a.Founding || j.At != archive.Latest && j.At != p.at {
 		return p, errors.New("the cluster is being filled from another backup or moment; finish that restore, or begin with a new cluster")
+	} else if err := j.requireWrites(ctx, p); err != nil {
+		return p, err
 	}
 	j.At = p.at
 	return p, j.open(ctx, a)
@@ -151,7 +199,7 @@ func (j *job) fillAll(ctx context.Context, a *archive.Archive) error {
 	}
 	if _, err := j.readNoteOrRefuse(ctx); err != nil { // verifying may have taken hours
 		return err
-	} else if err := do(ctx, j.near, "HSETNX", NoteKey, planField, p.String()).Err(); err != nil {
+	} else if err := j.notePlan(ctx, p); err != nil {
 		return err
 	} else if note, err = j.readNoteOrRefuse(ctx); err != nil {
 		return err
@@ -191,6 +239,8 @@ func (j *job) fillAll(ctx context.Context, a *archive.Archive) error {
 		return nil
 	}
 	if err := j.endOthers(ctx, note); err != nil {
+		return err
+	} else if err := j.requireWrites(ctx, p); err != nil {
 		return err
 	} else if err := j.liftFence(ctx, p); err != nil {
 		return fmt.Errorf("%w; the same command goes on from here", err)
