@@ -216,7 +216,7 @@ func TestRestoringOrErasingAUserLeavesSendsAlone(t *testing.T) {
 	w.expectTool(true, "has every write", create...)
 	restore := []string{"restore", "--from", url, "--addr", w.addrIn(usWest), "--at", moment, "--replace", "--partition"}
 	pay()
-	w.expectTool(true, "Restored", append(restore, "ann")...)
+	w.expectTool(true, "Restored", append(restore, "ann", "--break-sends")...)
 	pay(2, "HS.ERASE", "{ann}")
 	expectPaid(4)
 
