@@ -6,8 +6,8 @@
 
 **The cause.** It took a cluster without keys for a new one. But receivers still remembered those sends, and took them for repeats. Later `ONCE` ids stayed too, though their writes were undone.
 
-**The fix.** If the cluster is the backup's own, or has had a restore's fence, the restore first captures it. It refuses one that remembers any send or a client's id.
+**The fix.** If the cluster is the backup's own, or has had a restore's fence, the restore first captures it. It refuses one that remembers other sends than the moment does, or an id that the moment lacks. To refuse every id, as it did at first, stopped a harmless restore of a later moment.
 
-**The cost.** A few seconds, in those two cases. If no node can be reached directly, the backup's own cluster is refused, and another is not examined.
+**The cost.** A few seconds in those two cases, and one more reading of the backup if the cluster remembers anything. If no node can be reached directly, the backup's own cluster is refused, and another is not examined.
 
 **Tests.** `TestRestoringOneUserKeepsTheTotalOfTheirSends` and `restore/whole_restore_into_an_emptied_cluster_drops_sends.py`.

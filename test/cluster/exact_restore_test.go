@@ -42,8 +42,12 @@ func TestAResumedRestoreKeepsHomesAndPinsAndNoErasedUser(t *testing.T) {
 			old.surely(usWest, "HS.ERASE", tag)
 		}
 	}
+	old.surely(usWest, "HS.ERASE", "homestead:restore")
+	old.surely(usWest, "HS.ERASE", "{back}")
+	old.surely(usWest, "SET", "{back}", "teapot")
 	create()
 	w.expectTool(true, "Restored", append(restore, "--others-stopped")...)
+	w.expectTool(true, "Restored 1 key", append(restore, "--partition", "back", "--other-cluster")...)
 	w.awaitText("true", func() string { return fmt.Sprint(redis.HasErrorPrefix(w.do(usWest, order...).Err(), "ERASED")) })
 	w.expectAll(usWest, "strong", nil, "{late}")
 	for tag, place := range places {

@@ -63,7 +63,7 @@ func (j *job) refuseEmptied(ctx context.Context, a *archive.Archive) (err error)
 		return err
 	}
 	if reachable(ctx, j.cluster) {
-		err = eachPresent(ctx, j.cluster, nil, j.Scratch, io.Discard, j.refuseUsed)
+		err = j.refuseLeftovers(ctx, a)
 	} else if own {
 		err = errEmptied
 	}
@@ -73,14 +73,38 @@ func (j *job) refuseEmptied(ctx context.Context, a *archive.Archive) (err error)
 	return err
 }
 
-// refuseUsed allows the ids of a user who has been erased, as the erasure may have had one.
-func (j *job) refuseUsed(p *archive.Partition) error {
-	u := j.userOf(p)
-	clients := func(w store.Write) bool { return isOnceID(w) && !bytes.Contains(w.Key, []byte(onceIDPrefix)) }
-	if command.DigestOfSends(p.Effects) != 0 || u.ErasedAt == 0 && slices.ContainsFunc(u.Writes, clients) {
+// refuseLeftovers fails if the cluster remembers a send or an id that the moment does not.
+func (j *job) refuseLeftovers(ctx context.Context, a *archive.Archive) error {
+	left := map[uint64]bool{}
+	err := eachPresent(ctx, j.cluster, nil, j.Scratch, io.Discard, func(p *archive.Partition) error {
+		j.eachRemembered(p, func(hash uint64) { left[hash] = true })
+		return nil
+	})
+	if err != nil || len(left) == 0 {
+		return err
+	} else if err := j.open(ctx, a); err != nil {
+		return err
+	}
+	err = j.verify(ctx, a.AllShards(), func(p *archive.Partition) {
+		j.eachRemembered(p, func(hash uint64) { j.count(func(*Result) { delete(left, hash) }) })
+	})
+	if err == nil && len(left) > 0 {
 		return errEmptied
 	}
-	return nil
+	return err
+}
+
+// eachRemembered visits hashes of a user's sends and of their clients' ids. It passes over the ids of one who has been erased, as that may have had one.
+func (j *job) eachRemembered(p *archive.Partition, visit func(hash uint64)) {
+	if digest := command.DigestOfSends(p.Effects); digest != 0 {
+		visit(digest)
+	}
+	u := j.userOf(p)
+	for _, w := range u.Writes {
+		if u.ErasedAt == 0 && isOnceID(w) && !bytes.Contains(w.Key, []byte(onceIDPrefix)) {
+			visit(command.KeyHash(w.Key))
+		}
+	}
 }
 
 func isOnceID(w store.Write) bool { return w.Space == store.Outcomes && !outcomes.IsMarker(w.Key) }

@@ -140,6 +140,9 @@ func (j *job) repeatErasures(ctx context.Context, shard topology.Shard) error {
 	}
 	s := j.newSender(ctx)
 	for name, atMillis := range erasures {
+		if name == NoteKey { // whose partition now has this restore's progress
+			continue
+		}
 		u := j.erasedUser([]byte(name), atMillis)
 		if err := s.send(j.near, u.name, u.step(0, command.LoadPut, nil), func(reply *redis.Cmd) error {
 			if reply.Err() != nil {
@@ -159,14 +162,16 @@ func (j *job) erasedUser(name []byte, atMillis int64) *user {
 }
 
 // erase deletes the keys first. The tombstone says that all is done, should this run be interrupted too.
+// It gets the backup's date, or a user who came back could not be restored from a later moment.
 func (j *job) erase(ctx context.Context, u *user) error {
+	backdate := (&user{name: u.name, Load: command.Load{ErasedAt: math.MaxInt64}}).step(0, command.LoadPut, command.Tombstone(u.name, u.ErasedAt+1))
 	for {
 		if left, err := do(ctx, j.near, u.step(0, command.LoadClear, []byte("*"))...).Int(); redis.HasErrorPrefix(err, command.LoadErasedCode) {
 			return nil
 		} else if err != nil {
 			return fmt.Errorf("erasing %.64q: %w", u.name, err)
 		} else if left == 0 {
-			return unlessErased(do(ctx, j.near, load.Atomically(u.name, nil, u.step(0, command.LoadPut, nil), load.Command{"HS.ERASE", u.name})...))
+			return unlessErased(do(ctx, j.near, load.Atomically(u.name, nil, u.step(0, command.LoadPut, nil), load.Command{"HS.ERASE", u.name}, backdate)...))
 		}
 	}
 }

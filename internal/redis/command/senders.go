@@ -56,8 +56,12 @@ func (r *Runner) purgeSenders(atMillis int64) {
 // purgeStep returns the command that stores a tombstone in a slot, unless that has one from after some date.
 func purgeStep(slot topology.Slot, atMillis, unlessAfter int64) (name []byte, words [][]byte) {
 	name = purgeTag(purgeNumbers()[slot])
-	tombstone := store.Write{Slot: slot, Space: store.Members, Key: appendTombstoneKey(nil, name), Value: binary.AppendUvarint(nil, uint64(atMillis))}
-	return name, [][]byte{[]byte("hs.load"), name, []byte("0"), strconv.AppendInt(nil, unlessAfter, 10), []byte(LoadPut), store.AppendPut(nil, tombstone)}
+	return name, [][]byte{[]byte("hs.load"), name, []byte("0"), strconv.AppendInt(nil, unlessAfter, 10), []byte(LoadPut), Tombstone(name, atMillis)}
+}
+
+// Tombstone returns the effects by which HS.LOAD stores a partition's.
+func Tombstone(name []byte, atMillis int64) []byte {
+	return store.AppendPut(nil, store.Write{Slot: partition.Slot(name), Space: store.Members, Key: appendTombstoneKey(nil, name), Value: binary.AppendUvarint(nil, uint64(atMillis))})
 }
 
 // FirstPurge returns a program that makes a purge due in a shard, and that fails with LoadErasedCode ever after.
