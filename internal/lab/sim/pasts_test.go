@@ -567,11 +567,45 @@ func (s *past) drawEpisode() {
 	}, slices.Concat(pair(0), pair(1))...)
 }
 
-// drawOrder gives up the latest folders, of which one in each of some regions then returns.
-func (s *past) drawOrder(instead func(*process) site) {
-	old := s.giveUp(pick(s.random, instead, func(p *process) site { return s.onNewMachine(instead(p)) }))
+// returnRegion starts a region on folders that were given up, for a while. No other may stop, or set anything aside.
+func (s *past) returnRegion(old func(*process) site, nodes []*process) {
+	s.confirm()
+	s.settle()
+	s.watch.rivalry, s.receipts = true, nil
+	s.overhear = func(p *process, event string) {
+		s.expect(event != stopsOnConflict && event != setAside || slices.Contains(nodes, p), "%s has given way to old folders", p.node.Name)
+	}
+	last := s.boot(old, nodes...)
+	s.expectNoFewer(s.user)
+	s.boot(last, nodes...)
+	s.watch.rivalry, s.overhear = false, nil
 	s.await(recoveryTime, s.unplaced)
 	s.settle()
+}
+
+// drawOrder gives up the latest folders, which may have had an order of their own. A whole region of them then
+// returns, or one in each of some regions. Where the machines stay, the clocks may go back.
+func (s *past) drawOrder(instead func(*process) site) {
+	for range s.random.IntN(3) {
+		s.giveUp(pick(s.random, (*process).emptied, func(p *process) site { return s.onNewMachine(p.site()) }))
+	}
+	skew := pick(s.random, 0, -10*time.Minute)
+	setClocks := func(skew time.Duration) {
+		s.tracef(nil, "the clocks are off by %v", skew)
+		for _, p := range s.processes {
+			p.skew = skew
+		}
+	}
+	defer setClocks(0)
+	old := s.giveUp(pick(s.random, func(p *process) site { return s.onNewMachine(instead(p)) }, func(p *process) site {
+		setClocks(skew)
+		return site{instead(p).folder, p.machine, p.roster}
+	}))
+	s.await(recoveryTime, s.unplaced)
+	if s.settle(); s.regions > 2 && s.chance(0.5) {
+		s.returnRegion(old, s.nodesIn(usEast))
+		return
+	}
 	var back []*process
 	for region := range topology.Region(1 + s.random.IntN(s.regions)) {
 		voters := s.shuffled(s.voters(region))
