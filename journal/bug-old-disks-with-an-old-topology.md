@@ -33,7 +33,7 @@ A second history then begins. When the cut heals, the old nodes stop. If they ar
 
 Old disks *with* the new file ask the added region what it knows, and any answer counted. One whose volumes were not mounted said that it had never been added, and old data was served.
 
-Its machines' notes tell it from a region that is about to be added. So an empty cell whose leader's machine has served the shard gives no answer, and the others wait for it as for a silent region. If they are empty too, status suspects the volumes.
+Its machines' notes tell it from a region that is about to be added. So an empty cell gives no answer if any member's machine has served the shard, and the others wait for it as for a silent region. If they are empty too, status suspects the volumes. At first only the leader's machine was asked, so one new machine could hide the other two. A model found that by reading. Members now tell each other as the cell forms, from format 7: `TestAnyOneMachineOfAnAddedRegionShowsThatItHasServed`.
 
 On new machines the two look alike. Waiting then too was built, and worked. But every restart of all regions before an addition then needed an order, and all that it adds is a case in which [every other machine has gone back with its note](bug-snapshots-from-the-latest-run.md#what-is-left), which loses writes in any cluster. So we left it out.
 

@@ -64,6 +64,8 @@ type RejoinResponse struct {
 	Copied bool
 	// Excusable says that its Memory has it as having forgotten only until its folder is recorded. As a founder it has not.
 	Excusable bool
+	// Served says that the replica has made progress on its machine, in whichever folder.
+	Served bool
 }
 
 // Code implements wire.Value.
@@ -88,6 +90,7 @@ func (m *RejoinResponse) Code(c *wire.Codec) {
 	c.Bool(&m.Copied)
 	if c.Since(7) {
 		c.Bool(&m.Excusable)
+		c.Bool(&m.Served)
 	}
 }
 

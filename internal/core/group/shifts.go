@@ -52,5 +52,7 @@ func (g *Group) superseded() bool {
 	return g.marks.Supersedes(g.log.shard, provenance.Progress{Shift: g.log.memory.Shift, Last: logpos.Latest(g.lastKept(), lost)})
 }
 
-// HasServed reports whether the replica has made progress on its machine, in whichever folder.
-func (g *Group) HasServed() bool { return g.marks.Supersedes(g.log.shard, provenance.Progress{}) }
+// HasServed reports whether the replica, or any that its generation was formed with, has made progress on its machine, in whichever folder.
+func (g *Group) HasServed() bool { return g.servedHere() || g.bootstrap != nil && g.bootstrap.Served }
+
+func (g *Group) servedHere() bool { return g.marks.Supersedes(g.log.shard, provenance.Progress{}) }

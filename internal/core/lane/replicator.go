@@ -46,7 +46,7 @@ type Env interface {
 	// If so, Absent returns the members that have no part in this one.
 	Provisional() bool
 	Absent() []topology.NodeID
-	// HasServed reports whether the leader's machine has ever had the shard's data.
+	// HasServed reports whether any member's machine has ever had the shard's data.
 	HasServed() bool
 	// Endorsed reports whether the generation has recovered, or a leader of it has called Endorse: see endorsement.go.
 	Endorsed() bool

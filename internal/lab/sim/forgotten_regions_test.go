@@ -250,6 +250,16 @@ func TestAnAddedRegionKeepsItsWritesBesideOldMachinesThatWentOn(t *testing.T) {
 // It looks like a region that has yet to be added.
 func TestOldDisksWaitForTheFoldersOfAnAddedRegion(t *testing.T) {
 	t.Parallel()
+	unmountAddedRegion(t)
+}
+
+func TestAnyOneMachineOfAnAddedRegionShowsThatItHasServed(t *testing.T) {
+	t.Parallel()
+	unmountAddedRegion(t, 0, 1)
+}
+
+// unmountAddedRegion also gives some of its nodes new machines.
+func unmountAddedRegion(t *testing.T, replaced ...int) {
 	playUnwatched(t, growingLayout(), func(w *world) {
 		partition, goBack := w.growAndWrite()
 		m := w.unattendedMounts()
@@ -258,7 +268,11 @@ func TestOldDisksWaitForTheFoldersOfAnAddedRegion(t *testing.T) {
 		}
 		w.kill(w.nodesIn(euNorth)...)()
 		m.settle()
-		all(w.reboot(w.in(euNorth)...), m.swap(w.nodesIn(euNorth)...))()
+		restart := all(w.reboot(w.in(euNorth)...), m.swap(w.nodesIn(euNorth)...))
+		for _, i := range replaced {
+			w.nodesIn(euNorth)[i].roster = nil
+		}
+		restart()
 		goBack(false)
 		w.run(10 * second)
 		w.expectNothingOld(partition)
