@@ -2,6 +2,7 @@ package cell
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/homestead-db/homestead/internal/base/timing"
 	"github.com/homestead-db/homestead/internal/base/topology"
@@ -20,6 +21,8 @@ type Status struct {
 	Leads   bool              `json:"leads"`
 	Drained bool              `json:"drained"`
 	InDoubt bool              `json:"in_doubt,omitempty"`
+	// Nonvoter says that the replica has yet to join its cell, or has left it.
+	Nonvoter bool `json:"nonvoter,omitempty"`
 	// Waiting says what keeps the replica from being ready, if anything.
 	Waiting string `json:"waiting,omitempty"`
 	// Displaced says that a leader's region is not drained, and has yet to get its own lane back.
@@ -59,6 +62,7 @@ func (c *Cell) Status() Status {
 		Shard: c.shard, Members: c.group.Members().Voters, Leader: c.group.Leader(),
 		Leads: c.leader != nil, Drained: c.lanes.Drained || c.env.RegionDrained(), Calls: c.forwarder.Len(), InDoubt: c.inDoubt(),
 	}
+	s.Nonvoter = !slices.Contains(s.Members, c.self.ID)
 	for id := range c.lanes.Logs {
 		log := &c.lanes.Logs[id]
 		ls := LaneStatus{

@@ -256,7 +256,9 @@ func summarizeRegion(name string, roster Roster, answers []Answer) Region {
 			r.ReadyNodes++
 		}
 		for _, c := range s.Cells {
-			holders[c.Shard] = append(holders[c.Shard], member)
+			if !c.Nonvoter {
+				holders[c.Shard] = append(holders[c.Shard], member)
+			}
 			if c.Copy != nil {
 				copies = append(copies, *c.Copy)
 			}

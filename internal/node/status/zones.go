@@ -2,19 +2,21 @@ package status
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
 )
 
-// zones is a set of failure zones.
-type zones map[[2]string]bool
+// zones counts nodes by their failure zones.
+type zones map[[2]string]int
 
 // add takes a node without a zone for a zone of its own, as the planner does.
 func (z zones) add(m Member) {
 	if m.Zone == "" {
-		z[[2]string{1: m.Name}] = true
+		z[[2]string{1: m.Name}]++
 	} else {
-		z[[2]string{m.Zone}] = true
+		z[[2]string{m.Zone}]++
 	}
 }
 
@@ -34,7 +36,11 @@ func (r *Region) checkZones(roster Roster, holders map[topology.Shard][]Member) 
 		for _, m := range holders[shard] {
 			own.add(m)
 		}
-		if len(holders[shard]) >= topology.CellSize && len(own) < min(len(all), topology.CellSize) {
+		voters := len(holders[shard]) // of which a move has four for a while
+		if voters < topology.CellSize {
+			continue
+		}
+		if len(own) < min(len(all), topology.CellSize) || !r.FewZones && 2*slices.Max(slices.Collect(maps.Values(own))) >= voters {
 			r.CrowdedCells = append(r.CrowdedCells, shard)
 		}
 	}

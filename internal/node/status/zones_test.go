@@ -3,6 +3,8 @@ package status
 import (
 	"strings"
 	"testing"
+
+	"github.com/homestead-db/homestead/internal/core/cell"
 )
 
 func TestHealthyMeansAsManyZonesAsTheRegionHas(t *testing.T) {
@@ -29,6 +31,25 @@ func TestHealthyMeansAsManyZonesAsTheRegionHas(t *testing.T) {
 		c := Summarize(roster, answers)
 		if text := c.String(); c.Healthy != test.healthy || !strings.Contains(text, test.says) || test.says == "" && strings.Contains(text, "zone") {
 			t.Errorf("%s: %v", name, c)
+		}
+	}
+}
+
+// A replica moves to zone a.
+func TestAMoveIsHealthyOnlyIfAnyZoneCouldStop(t *testing.T) {
+	for voters, healthy := range map[string]bool{"bbc": false, "bbca": false, "abc": true, "bc": false} {
+		roster, answers := healthyRegion()
+		newcomer := answers[2]
+		newcomer.Status.Node, newcomer.Status.Cells = "r-4", []cell.Status{{Nonvoter: len(voters) < 4}}
+		roster.Nodes, answers = append(roster.Nodes, Member{Name: "r-4", Region: "r", Zone: "a"}), append(answers, newcomer)
+		for i, zone := range voters {
+			roster.Nodes[i].Zone = string(zone)
+		}
+		if len(voters) < 3 {
+			answers[2].Status.Cells = nil
+		}
+		if c := Summarize(roster, answers); c.Healthy != healthy {
+			t.Errorf("with voters in %s: %v", voters, c)
 		}
 	}
 }
