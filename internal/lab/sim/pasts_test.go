@@ -26,6 +26,8 @@ type past struct {
 	sites  map[*process][]site
 	user   string
 	writes int
+	// misdated says that some order may be dated before an earlier one. A folder from between them may then stop.
+	misdated bool
 }
 
 func (w *world) newPast() *past {
@@ -554,6 +556,8 @@ func (s *past) drawEpisode() {
 		s.drawReadmission(fresh(), west, east)
 	}
 	age, damage, both := pick(s.random, 0, 0, 1, 2, 9), s.chance(0.4), s.chance(0.3)
+	s.watch.rivalry = s.misdated
+	defer func() { s.watch.rivalry = false }()
 	s.hide(func(p *process) site {
 		sites := s.sites[p]
 		if len(sites) == 0 || !both && !slices.Contains(pair(0), p) {
@@ -599,6 +603,7 @@ func (s *past) drawOrder(instead func(*process) site) {
 	defer setClocks(0)
 	old := s.giveUp(pick(s.random, func(p *process) site { return s.onNewMachine(instead(p)) }, func(p *process) site {
 		setClocks(skew)
+		s.misdated = s.misdated || skew != 0
 		return site{instead(p).folder, p.machine, p.roster}
 	}))
 	s.await(recoveryTime, s.unplaced)
