@@ -23,9 +23,11 @@ v0.6.0 wrote nothing, on any disk, when it went on with a clone. So the original
 
 **Fix.** A folder of v0.6.0 that has yet to note its place has forgotten, unless its marks vouch for it. That alone failed when the first machines had never rebooted: their cells resumed, were told of the later recovery, and recovered as if their folders were the latest. So it has also forgotten once its cell is in doubt.
 
+A model that tested this found that a checkpoint from amid a recovery counted as doubt, although the log went on to end that. So a young cluster could need an order without any reboot. The replica now first applies the log that it started with.
+
 **Cost.** Two regions that reboot and are upgraded at the same time wait for `declare-lost`, as after a move. One region at a time needs nobody.
 
-**Tests.** `TestClonesFromBeforeAnUpgradeDoNotCountWhileItIsUnfinished`, which failed without either rule, and `TestAnUpgradeThatRebootsOneRegionAtATimeNeedsNoOrder`.
+**Tests.** `TestClonesFromBeforeAnUpgradeDoNotCountWhileItIsUnfinished`, which failed without either rule, `TestAnUpgradeThatRebootsOneRegionAtATimeNeedsNoOrder`, `TestAnUpgradeWithAStopAndNoRebootNeedsNoOrder` and `upgrade/upgrade_without_a_reboot_needs_an_order.py`.
 
 ## What remains
 

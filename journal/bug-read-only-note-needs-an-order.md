@@ -8,6 +8,8 @@
 
 This was first rejected, as it "would stop every node that has no writable cache". It need not. A node that has never saved a note has none that could vouch for it, so it goes on, and its folder counts only until a reboot.
 
+A model that tested this found that one such machine then stopped shards in every region after a power cut, as their recovery needs every member. A replica that starts with such a note now [stands aside](bug-damaged-leader-of-stale-members.md), and says how far its disk goes. It is awaited only if that is further than any region's. To let it serve as if it had no note would have needed less code, but the old note would then vouch for snapshots again.
+
 Three smaller faults went with it:
 
 - A note that met a quota was not written in place, as it is on a full disk.
@@ -16,6 +18,6 @@ Three smaller faults went with it:
 
 Those three come from reading, and have no test.
 
-**Cost.** A node whose note becomes read-only steps aside, as for a frozen disk, where it used to serve. If that happens on all machines, the cluster stops until the notes are writable. Status says so, and no restart or order is needed.
+**Cost.** A node whose note becomes read-only steps aside, as for a frozen disk, where it used to serve. If that happens on all machines, the cluster stops until the notes are writable. So does a shard whose last entry before a power cut only that node has. Status says so, and no restart or order is needed.
 
-**Tests.** `TestAFolderNeverGetsAheadOfARosterThatVouchesForIt`, `TestARosterThatTakesNoContentHoldsUpWrites`, and in `folders/`: `boot_with_a_read_only_note_is_never_forgiven.py` and `read_only_note_lets_snapshots_pass.py`.
+**Tests.** `TestAFolderNeverGetsAheadOfARosterThatVouchesForIt`, `TestARosterThatTakesNoContentHoldsUpWrites`, `TestAReadOnlyNoteHoldsUpNoRecovery`, `TestARecoveryWaitsForAWriteBehindAReadOnlyNote`, and in `folders/`: `one_read_only_note_stops_every_region.py`, `boot_with_a_read_only_note_is_never_forgiven.py` and `read_only_note_lets_snapshots_pass.py`.

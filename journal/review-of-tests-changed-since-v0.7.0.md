@@ -21,6 +21,6 @@ Models that had written none of the fixes read each change to an existing test o
 | `clients/ioredis_timer_turns_back.py` | Without cluster ports, the client may be turned twice. | That variant always failed. It now demands directly that nothing runs unguarded. |
 | `TestADeadStreamHoldsUpNoOther` | With cramped logs, it waits until the shard has stored its feeds' progress, before the kill. | Its restart otherwise overran a log of 8 KiB, which is rightly a gap. |
 
-Two limits of new tests have no good reason. The simulation's `drawEpisode` readmits a node only as an episode's last step. Most scripted runs are dated 2008, where generations ignore the date.
+Two limits of new tests had no good reason, and are gone. The simulation's `drawEpisode` readmitted a node only as an episode's last step. Most scripted runs were dated 2008, where generations ignore the date. Now only one seed in three is, which showed [one late failover](bug-overloaded-failover-is-late.md).
 
 `TestThePreviousReleaseIsUpgradedAndPutBackWithoutAStop` failed once on [work that did not land](work-that-did-not-land.md). That has not been reproduced. The test no longer prints a line for each stop, which had buried its cause.

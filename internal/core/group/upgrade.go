@@ -18,6 +18,7 @@ import (
 // judgeAge is for a start. A folder of a later founding has been restored, if it has no place.
 func (g *Group) judgeAge() {
 	own := g.marks.Imprint()
+	g.inherited = g.lastKept().Index
 	g.unplaced = own.Placed() && !g.log.memory.Imprint.Placed() && founding.ID(own.Founding).Format() < 6
 }
 
@@ -32,7 +33,8 @@ func (g *Group) Unplaced() bool { return g.unplaced && !g.log.memory.Forgot }
 
 // watchFormat must come before the replica acts on anything that was sent in format 6.
 func (g *Group) watchFormat() {
-	if g.Unplaced() && (g.format.Version() >= 6 || g.mayHaveBeenCloned() && g.machine.InDoubt()) {
+	doubted := g.mayHaveBeenCloned() && g.applied.Index >= g.inherited && g.machine.InDoubt() // as the log may end an earlier doubt
+	if g.Unplaced() && (g.format.Version() >= 6 || doubted) {
 		g.logger.Warn("the folder has not served since the cluster was upgraded, so it may be out of date")
 		g.forget()
 		g.setMark(provenance.Broken, g.mark.Last)

@@ -234,6 +234,29 @@ func returnToClones(t *testing.T, imprint uint64, meanwhile func(*world)) {
 	}
 }
 
+// The replicas' last checkpoints are from amid a recovery, which has ended since.
+func TestAnUpgradeWithAStopAndNoRebootNeedsNoOrder(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(6) {
+		w := newWorld(newRandom(seed), referenceLayout(), flaggedTrace())
+		w.outdated = 5
+		for _, p := range w.nodes() {
+			p.unplaced, p.folder.imprint = true, 1
+		}
+		if err := w.attempt(func() {
+			w.await(recoveryTime, w.unsettled)
+			user := w.homed(usWest, "user")
+			w.expectNext(usWest, user, 0)
+			w.unattended = true
+			w.runRelease(false, w.nodes()...)
+			w.expectNext(usWest, user, 1)
+			w.expect(w.coverage["the folder has not served since the cluster was upgraded, so it may be out of date"] == 0, "a replica has forgotten")
+		}); err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
+	}
+}
+
 // A container takes its marks with it.
 func TestAnUpgradeThatRebootsOneRegionAtATimeNeedsNoOrder(t *testing.T) {
 	t.Parallel()

@@ -170,23 +170,27 @@ func (s *past) giveUp(instead func(*process) site) (old func(*process) site) {
 func (s *past) obey() {
 	s.run(second)
 	s.await(recoveryTime, func() string {
-		for _, p := range s.nodes() {
-			give := func(order call.Request) {
-				p.life.deliver(p.life.host.Prepare(&call.Call{Request: order, Done: func(*call.Call) {}}))
+		s.giveOrders()
+		return s.unsettled()
+	})
+}
+
+func (s *past) giveOrders() {
+	for _, p := range s.nodes() {
+		give := func(order call.Request) {
+			p.life.deliver(p.life.host.Prepare(&call.Call{Request: order, Done: func(*call.Call) {}}))
+		}
+		for _, c := range p.cells() {
+			if c.Vacant() {
+				give(call.Request{Kind: call.StartEmpty})
 			}
-			for _, c := range p.cells() {
-				if c.Vacant() {
-					give(call.Request{Kind: call.StartEmpty})
-				}
-				for _, id := range c.Unmounted() {
-					if s.processes[id-1].node.Region == p.node.Region {
-						give(call.Request{Kind: call.DeclareNodeLost, Node: id})
-					}
+			for _, id := range c.Unmounted() {
+				if s.processes[id-1].node.Region == p.node.Region {
+					give(call.Request{Kind: call.DeclareNodeLost, Node: id})
 				}
 			}
 		}
-		return s.unsettled()
-	})
+	}
 }
 
 // end leaves out of the last checks a user whose first writes are no longer in the history.

@@ -117,7 +117,9 @@ func (a *adviser) mendMachines() {
 	if len(stopped)+len(silent) == 0 {
 		a.about(a.waitingFor("contact with any other region"), "Repair the network between %s and the other regions", a.fault("heal")...)
 	}
-	a.about(a.waitingFor("the disk, which does not respond"), "Fix or replace the disks of %s")
+	unnoted := a.namesOf(func(n NodeHealth) bool { return n.Unnoted }) // which have a step of their own
+	stalled := slices.DeleteFunc(a.waitingFor("the disk, which does not respond"), func(name string) bool { return slices.Contains(unnoted, name) })
+	a.about(stalled, "Fix or replace the disks of %s")
 	a.about(a.namesOf(func(n NodeHealth) bool { return n.Disk != "" }), "Enlarge the disks of %s, add nodes, or delete data")
 	if len(a.waitingFor("most regions to agree")) > 0 {
 		a.add(safe, "Let the regions compare their data")

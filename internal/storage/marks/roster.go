@@ -112,7 +112,7 @@ func (t *Table) TakeProgress() (save func()) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	taken := r.unsynced
-	if len(taken) == 0 && !t.Unnoted() { // as the folder may have been ahead since the start
+	if len(taken) == 0 {
 		return nil
 	}
 	r.unsynced = make([]entry, 0, len(taken))

@@ -114,7 +114,7 @@ func expectWait(t *testing.T, table *Table, shift provenance.StartNumber, mend f
 		early = true
 	case <-time.After(200 * time.Millisecond):
 	}
-	warns := table.Unnoted()
+	warns := table.Unnoted() && table.Stuck()
 	if err := mend(); err != nil {
 		t.Fatal(err)
 	}

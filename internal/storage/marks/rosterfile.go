@@ -35,6 +35,7 @@ type rosterFile struct {
 	// failed is told the first of a series of failures, and failing is about the last attempt.
 	failed  func(error)
 	failing atomic.Bool
+	vouches atomic.Bool
 	// writingSince is when the write that is under way began, or nil.
 	writingSince atomic.Pointer[time.Time]
 	stop         context.CancelFunc
@@ -44,7 +45,6 @@ type rosterFile struct {
 	mu       sync.Mutex
 	content  []byte
 	from, to int // what is unsaved of it
-	vouches  bool
 }
 
 // OpenRoster returns that of the node with some identity, for whatever is mounted as some folder. It is in the user's
@@ -62,7 +62,7 @@ func OpenRoster(folder, identity string, id uint64, failed func(error)) (*Roster
 	r.parse(string(saved))
 	f := &rosterFile{folder: folder, path: path, failed: failed, content: blankRecord()}
 	copy(f.content, fmt.Sprintf(idLayout, r.ID))
-	f.vouches = f.hasID(saved)
+	f.vouches.Store(f.hasID(saved))
 	for place, e := range r.entries {
 		f.put(e, place)
 	}
@@ -129,8 +129,10 @@ func (f *rosterFile) trySave() bool {
 		f.mend()
 	}
 	f.from, f.to = len(f.content), 0
-	return !f.failing.Load() || !f.vouches
+	return !f.stuck()
 }
+
+func (f *rosterFile) stuck() bool { return f != nil && f.failing.Load() && f.vouches.Load() }
 
 func (f *rosterFile) overwrite(records []byte, at int) error {
 	file, err := os.OpenFile(f.path, os.O_WRONLY|syncData, 0) // each time, as the cache may have been cleared
@@ -149,9 +151,9 @@ func (f *rosterFile) rewrite() error {
 	if headroom.NoRoom(err) && f.rewriteInPlace() == nil {
 		err = nil
 	}
-	if !f.vouches { // and even an attempt that has failed may have left the id
+	if !f.vouches.Load() { // and even an attempt that has failed may have left the id
 		saved, _ := os.ReadFile(f.path)
-		f.vouches = err == nil || f.hasID(saved)
+		f.vouches.Store(err == nil || f.hasID(saved))
 	}
 	return err
 }
@@ -197,6 +199,9 @@ func (t *Table) Unnoted() bool {
 	since := t.roster.file.writingSince.Load()
 	return t.roster.file.failing.Load() || since != nil && time.Since(*since) > mendInterval
 }
+
+// Stuck reports that a save would wait for the roster to be writable.
+func (t *Table) Stuck() bool { return t.roster != nil && t.roster.file.stuck() }
 
 // GiveUp lets a save return although it has failed. It is for a node that will acknowledge nothing more.
 func (t *Table) GiveUp() {

@@ -39,6 +39,8 @@ type Watermarks interface {
 	// NoteProgress takes what the folder will have made with its log's next sync, and a term that the replica has
 	// served in. Both outlast a reboot, by the time that sync counts as done.
 	NoteProgress(shard topology.Shard, progress Progress, term logpos.Term)
+	// Stuck reports that a sync which has progress to note would not end just now.
+	Stuck() bool
 	// Supersedes reports whether the replica may have got further here than some folder has. LastTerm is the highest that was noted.
 	Supersedes(shard topology.Shard, own Progress) bool
 	LastTerm(shard topology.Shard) logpos.Term
