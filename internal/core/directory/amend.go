@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/homestead-db/homestead/internal/base/partition"
+	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/redis/command"
 	"github.com/homestead-db/homestead/internal/redis/resp"
@@ -68,16 +69,33 @@ func (d *Directory) finish(err error) {
 	a.done(err)
 }
 
-func (d *Directory) revise(a *amendment, stored resp.Value) {
-	if stored.Kind != resp.Null {
-		records, err := unpack(d.Format, stored.Bytes)
-		if err != nil {
-			d.finish(err)
-			return
-		}
+func (d *Directory) adoptStored(stored resp.Value) error {
+	if stored.Kind == resp.Null {
+		return nil
+	}
+	records, err := unpack(d.Format, stored.Bytes)
+	if err == nil {
 		for _, r := range records {
 			d.adopt(r)
 		}
+	}
+	return err
+}
+
+// readStored takes another region's record from the store.
+func (d *Directory) readStored(region topology.Region) {
+	name := partition.Reserved(d.Cluster.Regions[region])
+	d.submit(name, call.StrongRead, [][][]byte{{[]byte("GET"), fmt.Appendf(nil, "%srecord", name)}}, func(replies resp.Value, err error) {
+		if err == nil {
+			d.complain(d.adoptStored(replies.Next()))
+		}
+	})
+}
+
+func (d *Directory) revise(a *amendment, stored resp.Value) {
+	if err := d.adoptStored(stored); err != nil {
+		d.finish(err)
+		return
 	}
 	base, next, version := d.local(), d.local().clone(), d.Format.Version()
 	var err error

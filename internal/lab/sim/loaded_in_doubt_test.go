@@ -82,6 +82,7 @@ func TestAnOrderGivesUpSuchACopy(t *testing.T) {
 		clear(w.coverage)
 		l := w.loadInDoubt()
 		w.outrankForGood(l)
+		w.receipts = nil // as the order gives up a confirmed write
 		w.declareLost(l.loaders[0])
 		w.giveUpFolders(l.partition, l.loaders[1])
 		w.expectNext(usWest, l.partition, 1)

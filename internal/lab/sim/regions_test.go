@@ -178,6 +178,24 @@ func TestTwoRemovalsAtOnceLeaveThreeRegions(t *testing.T) {
 	})
 }
 
+func TestAnOrderOutlivesTheRegionThatTookIt(t *testing.T) {
+	t.Parallel()
+	l := referenceLayout()
+	l.regions = 5
+	playOn(t, l, 1, func(w *world) {
+		outcome := w.leader(euWest).give(removing(euNorth))
+		w.until("the order", func() bool { return *outcome == nil })
+		restart := w.wipe(w.in(euWest)...)
+		known := func() bool { return w.leader(usWest).life.host.Directory().Membership().Changing() != 0 }
+		w.run(200 * millisecond)
+		w.expect(!known(), "the order had spread")
+		w.run(6 * second)
+		w.expect(known(), "the order was lost with its region")
+		restart()
+		w.carryOut(removing(euNorth))
+	})
+}
+
 func TestARegionThatReplacesAnotherCannotBeGivenUp(t *testing.T) {
 	playOn(t, growingLayout(), scriptSeeds, func(w *world) {
 		r := w.resize(adding(euNorth))
