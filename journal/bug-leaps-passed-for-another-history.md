@@ -6,10 +6,12 @@
 
 **Cause.** A shard that starts empty draws a high epoch, so a cursor far above a replica's last applied entry was taken to be from another history. Over two leaps counted as far.
 
-**Fix.** The cursor is compared with the epoch that the replica has promised, if that is higher.
+**Fix.** The cursor is compared with the epoch that the replica has promised, if that is higher. If it is still far above, only a leader that holds its lease and has a fresh copy says that the history is gone. Any other replica may have missed the leaps, so it says that it is unavailable, and the reader tries the next.
 
-**What is left.** A replica that has not heard of the three leaps still does this. Counting only epochs that starting empty can have drawn would cure that for a first history. It was tried, and failed `TestACursorBeyondALaneThatStartedEmptyIsRefusedWhateverItsEpoch`, which uses lower ones.
+**A failed attempt** counted only epochs that starting empty can have drawn. That cures only a first history, and failed `TestACursorBeyondALaneThatStartedEmptyIsRefusedWhateverItsEpoch`.
 
-**Cost.** None.
+**Feeds** were hardly at risk. A relay declares a gap only after 30 s of such refusals while it owns a lane, and an owner has promised every leap.
 
-**Tests.** That seed. `TestACursorThatIsSeveralLeapsAheadIsNotContradicted` is expected to fail, on what is left.
+**Cost.** A reader of a history that is gone may learn so only once some leader is fresh.
+
+**Tests.** That seed, and `TestACursorThatIsSeveralLeapsAheadIsNotContradicted`.

@@ -45,11 +45,14 @@ func (s *Server) read(r *Request, respond func(*Response)) {
 // will do, since that catches up within moments.
 func (s *Server) check(c *Cursor) *Response {
 	logs := s.replica.Lanes().Logs
+	_, fresh := s.replica.Staleness()
 	for id, point := range c {
 		switch {
 		case point == lane.Point{} && id >= len(logs):
-		case id >= len(logs) || contradicts(&logs[id], point):
+		case id >= len(logs) || contradicts(&logs[id], point) || fresh && farBeyond(&logs[id], point):
 			return failure(Diverged, fmt.Sprintf("the cluster does not have entry %v of lane %d, and never will", point, id))
+		case farBeyond(&logs[id], point):
+			return failure(Unavailable, fmt.Sprintf("the replica has not heard of epoch %d of lane %d", point.Epoch, id))
 		case point.Position < logs[id].Applied && !logs[id].Keeps(point.Position+1):
 			return failure(Gap, "the log no longer goes back that far")
 		}
@@ -62,8 +65,13 @@ func contradicts(log *lane.Log, p lane.Point) bool {
 	if p.Position <= log.Applied {
 		return !log.Holds(p)
 	}
-	last := log.PointAt(log.Applied) // of a lane that may have started empty since, with any epoch
-	return p.Before(last) || log.Applied > 0 && p.Epoch.FarAbove(max(last.Epoch, log.Promised))
+	return p.Before(log.PointAt(log.Applied))
+}
+
+// farBeyond reports that either a lane has started empty since an entry, with a lower epoch, or
+// this replica has missed several recoveries. Only a leader whose copy is fresh can rule out the latter.
+func farBeyond(log *lane.Log, p lane.Point) bool {
+	return log.Applied > 0 && p.Epoch.FarAbove(max(log.Last().Epoch, log.Promised))
 }
 
 // gather takes the lanes in turns, and an entry only after the handoffs that it names.

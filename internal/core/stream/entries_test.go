@@ -2,40 +2,57 @@ package stream
 
 import (
 	"testing"
+	"time"
 
 	"github.com/homestead-db/homestead/internal/core/lane"
-	"github.com/homestead-db/homestead/internal/lab/knownbug"
 )
 
-func TestACursorBeyondALaneThatStartedEmptyIsRefusedWhateverItsEpoch(t *testing.T) {
-	const epoch = 1 << 20
+// An openedReplica has applied the first entry of its first lane.
+type openedReplica struct {
+	Replica
+	lanes *lane.State
+	fresh bool
+}
+
+func (r *openedReplica) Lanes() *lane.State               { return r.lanes }
+func (r *openedReplica) Staleness() (time.Duration, bool) { return 0, r.fresh }
+
+func openedAt(t *testing.T, epoch lane.Epoch) *openedReplica {
+	t.Helper()
 	first, state := lane.Point{Epoch: epoch, Position: 1}, lane.NewState(0, 2)
-	record := &lane.Batch{Epoch: epoch, Entries: []lane.Entry{{Point: first, Opens: true}}}
-	if accepted, err := state.Apply(record, 1); !accepted {
+	if accepted, err := state.Apply(&lane.Batch{Epoch: epoch, Entries: []lane.Entry{{Point: first, Opens: true}}}, 1); !accepted {
 		t.Fatal(err)
 	}
 	state.Logs[0].Applied = 1
-	for given, want := range map[lane.Epoch]bool{epoch / 2: true, epoch: false, epoch + 8: false, 2 * epoch: true} {
-		if contradicts(&state.Logs[0], lane.Point{Epoch: given, Position: 100}) != want {
-			t.Errorf("a cursor of epoch %d is refused: %t", given, !want)
+	return &openedReplica{lanes: state}
+}
+
+func (r *openedReplica) refusal(epoch lane.Epoch) Failure {
+	if response := NewServer(nil, 1, nil, nil, r).check(&Cursor{{Epoch: epoch, Position: 100}}); response != nil {
+		return response.Failure
+	}
+	return 0
+}
+
+func TestACursorBeyondALaneThatStartedEmptyIsRefusedWhateverItsEpoch(t *testing.T) {
+	const epoch = 1 << 20
+	r := openedAt(t, epoch)
+	r.fresh = true
+	for given, want := range map[lane.Epoch]Failure{epoch / 2: Diverged, epoch: 0, epoch + 8: 0, 2 * epoch: Diverged} {
+		if got := r.refusal(given); got != want {
+			t.Errorf("a cursor of epoch %d gets failure %d, not %d", given, got, want)
 		}
 	}
 }
 
 func TestACursorThatIsSeveralLeapsAheadIsNotContradicted(t *testing.T) {
-	first, cursor, state := lane.Point{Epoch: 98336, Position: 1}, lane.Point{Epoch: 196674, Position: 2}, lane.NewState(0, 2)
-	if accepted, err := state.Apply(&lane.Batch{Epoch: first.Epoch, Entries: []lane.Entry{{Point: first, Opens: true}}}, 1); !accepted {
-		t.Fatal(err)
+	const epoch = 196674
+	r := openedAt(t, 98336)
+	if got := r.refusal(epoch); got != Unavailable {
+		t.Errorf("a replica that has yet to hear of its epoch gives failure %d", got)
 	}
-	log := &state.Logs[0]
-	log.Applied = 1
-	unheard := contradicts(log, cursor)
-	if log.Promised = cursor.Epoch; contradicts(log, cursor) {
-		t.Fatal("a replica that has promised its epoch refuses it")
+	r.lanes.Logs[0].Promised = epoch
+	if got := r.refusal(epoch); got != 0 {
+		t.Errorf("a replica that has promised its epoch gives failure %d", got)
 	}
-	knownbug.Expect(t, "leaps-passed-for-another-history", func(t testing.TB) {
-		if unheard {
-			t.Error("a replica that has yet to hear of its epoch refuses it")
-		}
-	})
 }
