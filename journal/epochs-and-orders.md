@@ -26,7 +26,7 @@ So the promise became [a fault model](../docs/promises.md#the-fault-model), in w
 | Take epochs from the date | A write's safety would depend on a clock. Not built. |
 | **Seal every lane 4,096 takeovers higher** | Only when another cell is in doubt too, or a region is given up: otherwise no epoch can have left every disk. It costs each lane one takeover, at a time when the cluster was down anyway. |
 
-A leap that also [added to the epoch's high bits](bug-epochs-beyond-a-leap.md) was tried, and taken out again.
+From format 7, a leap also [adds to the epoch's high bits](bug-epochs-beyond-a-leap.md), which no takeovers reach.
 
 ### When they run out
 

@@ -2,7 +2,6 @@ package partition
 
 import (
 	"bytes"
-	"math"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/base/wire"
@@ -69,10 +68,9 @@ func Named(cluster *topology.Cluster, name []byte) (_ topology.Region, named boo
 	return 0, false
 }
 
-// Epoch returns the partition's epoch, given its lane's. It never falls. The lane's share
-// stops growing at 32 bits, which takes some 130,000 recoveries of several regions at once.
+// Epoch returns the partition's epoch, given its lane's. It never falls.
 func (h *Header) Epoch(laneEpoch lane.Epoch) int64 {
-	return int64(h.Moves)<<32 | int64(min(laneEpoch, math.MaxUint32))
+	return int64(h.Moves)<<32 | int64(laneEpoch.Count())
 }
 
 // DecodeHeader reads a stored header. It is on the path of every read, so it

@@ -3,6 +3,7 @@ package lane
 import (
 	"cmp"
 	"fmt"
+	"math"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/base/wire"
@@ -27,20 +28,33 @@ func (e Epoch) Next(owner topology.Region) Epoch {
 	return (e/topology.MaxRegions+1)*topology.MaxRegions + Epoch(owner)
 }
 
-// leapTakeovers is how many attempts at a takeover one leap passes over. It is taken to be more
-// than a region can miss in a row. Epochs never run out, as there is room for 2⁴⁹ leaps.
-const leapTakeovers = 4096
+const (
+	// leapTakeovers is how many attempts at a takeover one leap passes over in an epoch's Count.
+	leapTakeovers = 4096
+	// From format 7, the bits above countBits count leaps too. A leap then passes over more attempts than decades have room for.
+	countBits = 36
+)
 
-// leap returns an epoch of the region's that is above all that may have followed e unseen.
+// leap returns an epoch of the region's whose Count is a leap above e's.
 func (e Epoch) leap(owner topology.Region) Epoch {
 	return (e + leapTakeovers*topology.MaxRegions).Next(owner)
 }
 
-// era grows with each leap, and otherwise hardly ever.
-func (e Epoch) era() uint64 { return uint64(e / (leapTakeovers * topology.MaxRegions)) }
+// Count returns the part of the epoch that clients see. It stops growing at 32 bits, which takes some 130,000 leaps.
+func (e Epoch) Count() uint32 { return uint32(min(e.count(), math.MaxUint32)) }
 
-// FarAbove reports whether more lies between two epochs than takeovers and a leap can explain.
-func (e Epoch) FarAbove(other Epoch) bool { return e.era() > other.era()+2 }
+// count goes by the leaps, should its own bits wrap around.
+func (e Epoch) count() uint64 {
+	return uint64(max(e%(1<<countBits), e>>countBits*leapTakeovers*topology.MaxRegions))
+}
+
+// era grows with each leap, and otherwise hardly ever.
+func (e Epoch) era() uint64 { return e.count() / (leapTakeovers * topology.MaxRegions) }
+
+// FarAbove reports whether e is the higher, and more lies between the two than takeovers and a leap can explain.
+func (e Epoch) FarAbove(other Epoch) bool {
+	return e > other && (e.era() > other.era()+2 || other.era() > e.era()+2)
+}
 
 // Position counts a lane's entries, from 1.
 type Position uint64

@@ -7,7 +7,6 @@ import (
 
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/lab/history"
-	"github.com/homestead-db/homestead/internal/lab/knownbug"
 )
 
 const manyAttempts = 10_000 * topology.MaxRegions
@@ -66,9 +65,7 @@ func TestEpochsFarAheadThatWereForgottenOutrankNobody(t *testing.T) {
 	t.Parallel()
 	l := referenceLayout()
 	l.regions = 3
-	script := func(w *world) {
-		w.await(recoveryTime, w.unsettled)
-		w.run(1500 * millisecond)
+	playOn(t, l, scriptSeeds, func(w *world) {
 		user, pair := w.homed(usWest, "user"), slices.Concat(w.nodesIn(usEast), w.nodesIn(euWest))
 		before, heal := w.backUp(), w.isolate(usWest, bothWays)
 		skipAttempts(pair)
@@ -79,14 +76,6 @@ func TestEpochsFarAheadThatWereForgottenOutrankNobody(t *testing.T) {
 		w.expectNext(usWest, user, 0)
 		all(w.reboot(pair...), during(pair...))()
 		w.expectNext(usEast, user, 1)
-	}
-	knownbug.Expect(t, "epochs-beyond-a-leap", func(t testing.TB) {
-		for seed := range uint64(40) { // as the later disks must be from just the right moment
-			w := newWorld(newRandom(seed), l, flaggedTrace())
-			if err := w.attempt(func() { script(w) }); err != nil {
-				t.Fatalf("seed %d: %v", seed, err)
-			}
-		}
 	})
 }
 
