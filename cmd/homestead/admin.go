@@ -19,6 +19,7 @@ import (
 const (
 	passwordVariable = "HOMESTEAD_PASSWORD"
 	adminTimeout     = 30 * time.Second
+	adminTries       = 5
 )
 
 func newFinishUpgradeCommand() *cobra.Command {
@@ -180,6 +181,10 @@ func askAdmin(ctx context.Context, options redis.Options, words ...string) (repl
 		request = append(request, word)
 	}
 	reply, err = client.Do(ctx, request...).Text()
+	for try := 1; try < adminTries && redis.HasErrorPrefix(err, "TRYAGAIN"); try++ { // as from a node that has stood still
+		time.Sleep(nodesPollInterval)
+		reply, err = client.Do(ctx, request...).Text()
+	}
 	switch {
 	case errors.Is(err, io.EOF) && options.TLSConfig == nil:
 		err = errClosed

@@ -26,42 +26,56 @@ func TestANodeWithoutAnAddressIsNotDialled(t *testing.T) {
 	}
 }
 
-// answerUnlessDismissing takes a connection's greeting, and then its question, or else closes it.
-func answerUnlessDismissing(c net.Conn, dismissing bool) {
+// answer takes a connection's greeting, and then gives its question a reply. An empty one closes it.
+func answer(c net.Conn, reply string) {
 	defer func() { _ = c.Close() }()
 	for request := make([]byte, 4096); ; {
 		n, err := c.Read(request)
 		switch asks := strings.Contains(string(request[:n]), "REGION"); {
-		case err != nil || asks && dismissing:
+		case err != nil || asks && reply == "":
 			return
 		case asks:
-			_, _ = io.WriteString(c, "+{}\r\n")
+			_, _ = io.WriteString(c, reply)
+			reply = emptyRegion
 		default:
 			_, _ = io.WriteString(c, "-ERR unknown command\r\n")
 		}
 	}
 }
 
+const emptyRegion = "+{}\r\n"
+
+// askAfter asks for the region of a node whose first connections begin with other replies.
+func askAfter(t *testing.T, replies ...string) error {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = listener.Close() })
+	go func() {
+		for _, reply := range append(replies, emptyRegion) {
+			c, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			go answer(c, reply)
+		}
+	}()
+	_, err = askRegion(t.Context(), redis.Options{Addr: listener.Addr().String(), MaxRetries: -1, ReadTimeout: adminTimeout, DisableIdentity: true})
+	return err
+}
+
 func TestAQuestionOutlastsTheDrainOfItsNode(t *testing.T) {
 	for closings, want := range map[int]error{1: nil, 2: errClosed} {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		if err != nil {
-			t.Fatal(err)
-		}
-		t.Cleanup(func() { _ = listener.Close() })
-		go func() {
-			for i := 0; ; i++ {
-				c, err := listener.Accept()
-				if err != nil {
-					return
-				}
-				go answerUnlessDismissing(c, i < closings)
-			}
-		}()
-		options := redis.Options{Addr: listener.Addr().String(), MaxRetries: -1, ReadTimeout: adminTimeout, DisableIdentity: true}
-		if _, err := askRegion(t.Context(), options); !errors.Is(err, want) {
+		if err := askAfter(t, make([]string, closings)...); !errors.Is(err, want) {
 			t.Errorf("after %d closed connections it got %v", closings, err)
 		}
+	}
+}
+
+func TestAQuestionOutlastsAPauseOfItsNode(t *testing.T) {
+	if err := askAfter(t, "-TRYAGAIN: the node was paused\r\n"); err != nil {
+		t.Error(err)
 	}
 }
 
