@@ -135,6 +135,8 @@ func (unopened) Serving() (locally, anywhere bool) { return false, false }
 func (unopened) Flush()          {}
 func (unopened) Time() time.Time { return time.Now() }
 
+func (unopened) SessionDate() time.Duration { return 0 }
+
 func (u unopened) Submit(c *call.Call) {
 	c.Result = c.Kind.Failure(false, u.opening.refusal().Error())
 	c.Done(c)

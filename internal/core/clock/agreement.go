@@ -177,6 +177,16 @@ func (c *Clock) EntryDate(now time.Duration) time.Duration {
 	return date.Earliest
 }
 
+// SessionDate returns the date for a new session, which may be too early but never too late. While the date is unknown, that is
+// the least that the last agreed one has since become. It is zero if none has been agreed yet. Any goroutine may call it.
+func (c *Clock) SessionDate(now time.Duration) time.Duration {
+	date, known := c.Date(now)
+	if recent := c.state.Load().recent; !known && recent != nil {
+		return now + recent.asOf(now).least
+	}
+	return date.Latest
+}
+
 // RoughDate is the agreed date, or else the machine's own, which may be wrong by any amount. Any goroutine may call it.
 func (c *Clock) RoughDate() time.Duration {
 	r := c.env.Clocks()

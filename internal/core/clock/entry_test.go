@@ -20,3 +20,19 @@ func TestAWriteIsDatedThroughASmallStepOnly(t *testing.T) {
 		}
 	}
 }
+
+func TestASessionIsNeverDatedByTheMachinesClockAlone(t *testing.T) {
+	for _, step := range []time.Duration{time.Hour, -time.Hour} {
+		m := newMachine()
+		if m.Tick(); m.SessionDate(m.Now()) != 0 {
+			t.Error("a session is dated before any other clock was heard")
+		}
+		m.consult(1, 0, ms, ms)
+		m.Wall += step
+		m.Leapt()
+		m.Tick()
+		if date := m.SessionDate(m.Now()); date != m.date {
+			t.Errorf("after a step of %v, a session is dated %v at %v", step, date, m.date)
+		}
+	}
+}

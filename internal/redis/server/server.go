@@ -55,6 +55,8 @@ type Backend interface {
 	Flush()
 	// Time returns the date by which keys expire.
 	Time() time.Time
+	// SessionDate returns the date for a new session, counted from 1970. It is zero until other clocks have borne one out.
+	SessionDate() time.Duration
 	// Founding returns the cluster's, from which the key of its tokens is derived. It is zero until the process has heard of one.
 	Founding() founding.ID
 	// Layout returns this region's latest layout, at once.
@@ -184,7 +186,7 @@ func newServer(o Options, l limits) (*Server, error) {
 	if o.Closed != "" {
 		l.connections = 0
 	}
-	tokens, err := session.NewIssuer(session.Cluster{ID: o.Cluster.ID, Key: o.TokenKey, Founding: o.Backend.Founding, Time: o.Backend.Time})
+	tokens, err := session.NewIssuer(session.Cluster{ID: o.Cluster.ID, Key: o.TokenKey, Founding: o.Backend.Founding, Date: o.Backend.SessionDate})
 	if err != nil {
 		return nil, err
 	}

@@ -1,5 +1,11 @@
 package server
 
-import "github.com/homestead-db/homestead/internal/core/founding"
+import (
+	"time"
+
+	"github.com/homestead-db/homestead/internal/core/founding"
+)
 
 func (*fakeBackend) Founding() founding.ID { return founding.Inherited }
+
+func (b *fakeBackend) SessionDate() time.Duration { return time.Duration(b.Time().UnixNano()) }

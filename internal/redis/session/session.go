@@ -68,7 +68,8 @@ type Cluster struct {
 	Key []byte
 	// Founding returns zero until the process has heard of one.
 	Founding func() founding.ID
-	Time     func() time.Time
+	// Date counts from 1970, and is zero while it is unknown. A session that was dated too late would outlive its writes.
+	Date func() time.Duration
 }
 
 type key struct {
@@ -144,7 +145,7 @@ func (s *Session) Cursor() lane.Cursor {
 func (i *Issuer) Open(s *Session, token []byte, shard topology.Shard) error {
 	s.After, s.Marks, s.Strong, s.shard, s.entries, s.token = lane.Vector{}, lane.TenureIDs{}, false, shard, nil, nil
 	if s.fresh = len(token) == 0; s.fresh {
-		s.begun = lane.Date(i.cluster.Time().UnixMilli())
+		s.begun = max(unknownDate, lane.Date(i.cluster.Date().Milliseconds()))
 		return nil
 	}
 	if i.cluster.Founding() == 0 {

@@ -20,7 +20,7 @@ var (
 )
 
 func clusterOf(key, id string, of founding.ID) Cluster {
-	return Cluster{ID: id, Key: []byte(key), Founding: func() founding.ID { return of }, Time: func() time.Time { return today }}
+	return Cluster{ID: id, Key: []byte(key), Founding: func() founding.ID { return of }, Date: func() time.Duration { return time.Duration(today.UnixNano()) }}
 }
 
 // newIssuer returns a process that has been up for a while, on the given clock.
@@ -286,5 +286,14 @@ func TestAnUndatedSessionKeepsTheEntriesThatFit(t *testing.T) {
 		if open(t, newIssuer(t, &clock, 0), token, 500).Strong {
 			t.Fatalf("after shard %d, old entries have made the token overflow", shard)
 		}
+	}
+}
+
+func TestASessionThatBeganOnAnUncheckedClockIsOlderThanAnyOrder(t *testing.T) {
+	issuer := newIssuer(t, nil, 0)
+	issuer.cluster.Date = func() time.Duration { return 0 }
+	token := advance(t, issuer, "", 1, lane.Vector{7})
+	if begun := open(t, newIssuer(t, nil, 0), token, 2).Cursor().Begun; begun != unknownDate {
+		t.Errorf("it began at %d", begun)
 	}
 }
