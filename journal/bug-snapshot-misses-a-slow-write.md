@@ -10,4 +10,4 @@ A model found it, testing sends and feeds, with `test/faults/events/snapshot_mis
 
 **Cost.** While a feed is created or dropped, a slow write may run twice, and so may get `TRYAGAIN`. Writes of users who have moved may wait for a tick.
 
-**Tests.** `TestADraftThatStraddlesAFeedsCreationIsLogged` and `TestAPartitionThatHasMovedHereWaitsForItsFeeds` in `internal/core/sequencer`. In the simulation, background work took no time, which hid the bug. It does in `TestAReadyFeedHasEveryWriteWhateverBefellItsOrders`, which finds the loss by itself.
+**Tests.** `TestADraftThatStraddlesAFeedsCreationIsLogged` and `TestAPartitionThatHasMovedHereWaitsForItsFeeds` in `internal/core/sequencer`. In the simulation, background work took no time, which hid the bug. It does in `TestAReadyFeedHasEveryWriteWhateverBefellItsOrders`, which finds the loss by itself: without the check of a draft's catalog, in 5 of its first 12 seeds.

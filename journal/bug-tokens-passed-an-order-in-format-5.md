@@ -12,4 +12,12 @@
 
 **What is left.** A token holds about 17 shards, and a process of v0.6.0 still drops entries. So does this release once the upgrade is finished, although an order from before then has no date. To end all sessions after such an order, replace the token key.
 
-**Test.** `TestAnUndatedSessionKeepsTheEntriesThatFit`.
+**Why it stays.** Once v0.6.0 has dropped a shard's entry, the token says nothing of that shard, and has no date. A session that began after the order can have just such a token. So the one cannot be refused without the other, and a leader that runs v0.6.0 refuses neither.
+
+| Weighed, to end such sessions when the upgrade is finished | Verdict |
+|---|---|
+| Keep the order's date in the leader's memory | The upgrade restarts that leader. |
+| Take the date from `Lineage.Declared`, which format 5 stores | Orders that lose nothing set that too. And it comes from one machine's clock, so a wrong one would refuse all sessions for good. |
+| Mark the order in a bit of the lanes' epochs | It works only if the leader that took the order was upgraded already. |
+
+**Tests.** `TestAnUndatedSessionKeepsTheEntriesThatFit`. `TestAnOrderInFormat5EndsEveryOlderSession` is expected to fail.
