@@ -22,7 +22,11 @@ type FileCopy struct {
 // AsFiles returns a copy for a receiver that has some of the files, which takes over the snapshot, or else nil.
 func (sn *Snapshot) AsFiles(held []filecopy.ID) *FileCopy {
 	sh := sn.shard
-	if source := filecopy.NewSource(sn.files, held, copiedKeys{sn}, sh.footprint()-sh.files.Load().Bytes()); source != nil {
+	keyBytes := sh.footprint() - sh.files.Load().Bytes()
+	if sh.store.budget.repeatable {
+		keyBytes = 0 // as that depends on how far Pebble's goroutines have got
+	}
+	if source := filecopy.NewSource(sn.files, held, copiedKeys{sn}, keyBytes); source != nil {
 		return &FileCopy{source, sh}
 	}
 	return nil
