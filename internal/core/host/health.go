@@ -100,7 +100,9 @@ func (h *Host) noteLateness(now time.Duration) {
 		if v.late = 0; late > turnTime {
 			v.lateAt = now
 		}
-		h.health.Turned(late)
+		if late > turnTime || now-v.lateAt > tickInterval { // or else it only finishes a late turn's work, and is no sign of health
+			h.health.Turned(late)
+		}
 		v.gauge(h.first, now)
 		if most := slices.Max(v.strains[:len(h.parts)]); most != h.Strain() {
 			h.strain.Store(int64(most))

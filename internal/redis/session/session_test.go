@@ -91,7 +91,7 @@ func TestATokenRemembersWhenItsSessionBegan(t *testing.T) {
 		t.Errorf("a session without a token has seen %+v", fresh)
 	}
 	token := advance(t, issuer, "", 1, lane.Vector{5})
-	issuer.cluster.Time = func() time.Time { return today.Add(time.Hour) }
+	issuer.cluster.Date = func() time.Duration { return time.Duration(today.Add(time.Hour).UnixNano()) }
 	clock += 2 * lifetime
 	for shard := range topology.Shard(100) { // until it overflows
 		var s Session
