@@ -11,3 +11,5 @@
 **Cost.** With `--skip` the cluster keeps an earlier copy, and the list says so.
 
 **Test.** `TestAnImportTouchesOnlyItsOwn`, `TestAnImportFollowsRandomCommands`, and `test/faults/import/follow_deletes_a_hash_whose_field_expires.py`.
+
+**On v0.7.0's program,** `TestAnImportFollowsRandomCommands` fails in all of four seeds. It stops at the verdicts: that release says that the cluster has every change, and only then that it has left keys out. Twelve fresh seeds pass on the fixed code.

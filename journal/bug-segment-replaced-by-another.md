@@ -15,3 +15,5 @@
 **The cost.** A follower lists its log again and again, for at most a fiftieth of its time. `backup list` lists every log, and must read the segments of format 6.
 
 **Tests.** `TestEveryListedMomentIsExactOrTheDamageIsNamed`, `TestASegmentThatAnEarlierReleaseReplacedIsAHole`, `TestABackupWithAHoleTakesANewCopy` and `TestABackupThatFailsOrStallsIsInTheVerdict`. The first caught a first version of the name, which two orders of the same entries shared.
+
+**On v0.7.0,** with three names adapted to its code, that test fails in all 16 seeds: segments are replaced, and listed moments cannot be read. Of 300 fresh seeds on the fixed code, seven failed through a mistake of the test's. It wanted the loss of a list of erasures named, though that list's segment had never been stored. It still checks that every moment is exact without such a list, and all 300 pass.

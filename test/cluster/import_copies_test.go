@@ -4,10 +4,12 @@ import (
 	"context"
 	"net"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/redis/go-redis/v9"
 
+	"github.com/homestead-db/homestead/internal/lab/knownbug"
 	"github.com/homestead-db/homestead/internal/lab/valkeytest"
 	"github.com/homestead-db/homestead/internal/redis/rdb"
 	"github.com/homestead-db/homestead/internal/transfer/load"
@@ -114,6 +116,22 @@ func TestAnImportKnowsItsSource(t *testing.T) {
 		m.there("SET", "listed", 1)
 		m.there("ACL", "SETUSER", "default", "-@all", "+scan", "+dump", "+pexpiretime", "+info", "+time", "+client|tracking")
 		m.follow().cutOver().expect(true, equals)
+	})
+
+	w.runMove("an early client reads no key as absent", func(m *move) {
+		run := m.follow()
+		m.must(run.Process.Signal(syscall.SIGSTOP))
+		var state syscall.WaitStatus
+		_, err := syscall.Wait4(run.Process.Pid, &state, syscall.WUNTRACED, nil)
+		m.must(err)
+		m.there("SET", "early", 1)
+		got := m.here("EXISTS", "early")
+		run.kill()
+		knownbug.Expect(m.TB.(*testing.T), "early-client-of-an-import", func(t testing.TB) {
+			if got == int64(0) {
+				t.Error("the source has the key, and the cluster says that there is none")
+			}
+		})
 	})
 
 	w.runMove("a field that has expired just before the cut-over", func(m *move) {

@@ -25,8 +25,7 @@ func (s *session) identify(ctx context.Context, node *redis.Client, p *Part) err
 	if s.token != "" {
 		options = []any{"SESSION", s.token}
 	}
-	key := []byte(rand.Text())
-	answer := node.Do(ctx, Atomically(key, options, Command{"EXISTS", key})...)
+	answer := node.Do(ctx, Atomically([]byte(rand.Text()), options, dateCommand())...) // which needs the right to no key
 	switch err := answer.Err(); {
 	case redis.HasErrorPrefix(err, "BADTOKEN"):
 		s.id, s.broken = rand.Text(), true

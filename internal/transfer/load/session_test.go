@@ -2,13 +2,15 @@ package load
 
 import (
 	"context"
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/redis/go-redis/v9"
 )
 
-// A founded server takes only its own token.
+// A founded server takes only its own token, and lets its user read no key.
 type founded struct {
 	abandonHook
 	token *string
@@ -18,6 +20,8 @@ func (f founded) ProcessHook(redis.ProcessHook) redis.ProcessHook {
 	return func(_ context.Context, c redis.Cmder) error {
 		if words := c.Args(); words[2] == "SESSION" && words[3] != *f.token {
 			return Refusal("BADTOKEN of another founding")
+		} else if strings.Contains(fmt.Sprint(words[2:]), fmt.Sprint(words[1])) {
+			return Refusal("NOPERM")
 		}
 		c.(*redis.Cmd).SetVal([]any{*f.token})
 		return nil
