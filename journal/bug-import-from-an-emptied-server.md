@@ -22,6 +22,6 @@ The fourth believed the number of keys loaded by itself, though those may have b
 
 The fifth trusted a server's earlier replication id. A primary with a replica writes that into its snapshot, so one that restarted on an old snapshot passed for the same (`old_snapshot_of_a_replicated_source_deletes_the_copies.py`). Now that id counts only in the process that had it. In any other, the import reads first, and stops if most copies differ. So a cluster's failover costs one more walk.
 
-It also knew a Homestead by its fingerprint, which a new founding keeps (`refounded_source_deletes_the_copies.py`). Now each survey passes the last one's session token, and `BADTOKEN` makes the source another server. A resumed import has no token, so it reads first, and stops if most copies differ. `TestAHomesteadThatRefusesItsTokenIsAnotherServer` and `TestAnImportKnowsItsSource` show these two.
+It also knew a Homestead by its fingerprint, which a new founding keeps (`refounded_source_deletes_the_copies.py`). Now each survey passes a session token to every shard, and `BADTOKEN` makes the source another server. At first the state file lacked the token, so a resumed import deleted the copies that a restored source lacked (`resumed_import_trusts_a_refounded_source.py`). One that resumes always reads first, and stops if most copies differ. `TestAHomesteadThatRefusesItsTokenIsAnotherServer` and `TestAnImportKnowsItsSource` show these two.
 
 That survey at first read a random key, which shut out users with patterns again. `user_with_patterns_cannot_import.py` showed it.

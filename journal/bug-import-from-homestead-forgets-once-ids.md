@@ -8,6 +8,8 @@
 
 **The fix.** After the comparison, the import captures the source as an export does, and stores its ids as a restore does. Without `--follow`, it also waits for sends before the copy.
 
+At first a key that `--tag` renamed left its ids behind (`tagged_import_forgets_once_ids.py`). Now its new partition gets them too. The repeat names another key, so it is refused, and not answered.
+
 **The cost.** One more reading of the source, during the cut-over, and room for it. Without `--follow`, about four seconds more.
 
 **What is left.** Without the `admin` right on both sides, or a way to the source's nodes, it can only say that it has left the ids out. Refusing would stop imports that follow v0.7.0's manual.

@@ -109,8 +109,8 @@ func (f *importFlags) run(cmd *cobra.Command) (err error) {
 	if f.Out = cmd.ErrOrStderr(); f.follow {
 		f.CutOver = awaitCutOver(cmd)
 	}
-	f.WaitingSends, f.CopyOnceIDs = waitingSends, func(ctx context.Context, source *load.Server) error {
-		return restore.CopyOnceIDs(ctx, source.Options, f.Cluster, filepath.Dir(f.State), f.Out)
+	f.WaitingSends, f.CopyOnceIDs = waitingSends, func(ctx context.Context, source *load.Server, nameOf func(string) string) error {
+		return restore.CopyOnceIDs(ctx, source.Options, f.Cluster, nameOf, filepath.Dir(f.State), f.Out)
 	}
 	return ingest.Run(ctx, f.Options)
 }

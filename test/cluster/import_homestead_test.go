@@ -15,12 +15,13 @@ func TestAnImportFromHomesteadTakesWaitingSendsAndOnceIDs(t *testing.T) {
 	old := startWith(t, twoRegions())
 	order := []any{"HS.DO", "{ann}", "ONCE", "order", "RUN", 3, "DECRBY", "{ann}", 5, 4, "HS.SEND", "INCRBY", "{bob}", 5}
 	old.surely(usWest, order...)
+	old.surely(usWest, "HS.DO", "cart:42", "ONCE", "add", "RUN", 2, "INCR", "cart:42")
 	// A failed send is listed by another, which waits for as long as the stream's name is taken.
 	old.surely(usWest, "SET", "homestead:send-errors", "taken")
 	old.surely(usWest, "HS.DO", "{ann}", "ONCE", "mistake", "RUN", 4, "HS.SEND", "LPUSH", "{bob}", 5)
 
 	w := open(t, devtest.Start(t, twoRegions()).ManifestPath())
-	run := w.startTool(t.TempDir(), "import", "--from", "redis://"+old.addr(usWest), "--addr", w.addr(usWest))
+	run := w.startTool(t.TempDir(), "import", "--from", "redis://"+old.addr(usWest), "--addr", w.addr(usWest), "--tag", userTag)
 	run.await("Waiting for the source to deliver")
 	old.surely(usWest, "HS.DO", "homestead:send-errors", "ONCE", "free", "RUN", 2, "DEL", "homestead:send-errors")
 	run.expect(true, equals)
@@ -31,6 +32,9 @@ func TestAnImportFromHomesteadTakesWaitingSendsAndOnceIDs(t *testing.T) {
 		t.Errorf("an order that is repeated after the import gives %s", got)
 	}
 	w.expectAll(usWest, "strong", 5, "{bob}")
+	w.awaitText("already used", func() string {
+		return fmt.Sprint(w.do(usWest, "HS.DO", "{42}", "ONCE", "add", "RUN", 2, "INCR", "cart:{42}").Err())
+	})
 }
 
 func TestALoaderOutlivesTheOnlyLeader(t *testing.T) {

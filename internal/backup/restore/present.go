@@ -15,6 +15,7 @@ import (
 	"github.com/homestead-db/homestead/internal/backup"
 	"github.com/homestead-db/homestead/internal/backup/archive"
 	"github.com/homestead-db/homestead/internal/backup/pull"
+	"github.com/homestead-db/homestead/internal/base/partition"
 	"github.com/homestead-db/homestead/internal/redis/command"
 	"github.com/homestead-db/homestead/internal/redis/event"
 	outcomes "github.com/homestead-db/homestead/internal/storage/once"
@@ -110,7 +111,7 @@ func (j *job) eachRemembered(p *archive.Partition, visit func(hash uint64)) {
 func isOnceID(w store.Write) bool { return w.Space == store.Outcomes && !outcomes.IsMarker(w.Key) }
 
 // CopyOnceIDs gives one cluster those of another, with their replies. If it lacks the rights or the way, it only says so.
-func CopyOnceIDs(ctx context.Context, from redis.Options, to *load.Server, scratch string, log io.Writer) error {
+func CopyOnceIDs(ctx context.Context, from redis.Options, to *load.Server, nameOf func(key string) string, scratch string, log io.Writer) error {
 	source, err := dialForIDs(ctx, from, to)
 	if errors.Is(err, errNoWay) || errors.Is(err, pull.ErrEarlyFormat) || redis.HasErrorPrefix(err, "NOPERM") {
 		_, _ = fmt.Fprintf(log, "The source's ONCE ids are not imported, so a request that is repeated here runs again: %v\n", err)
@@ -125,9 +126,16 @@ func CopyOnceIDs(ctx context.Context, from redis.Options, to *load.Server, scrat
 		// A marker would erase the replies that the user already has in the cluster.
 		u.Writes = slices.DeleteFunc(u.Writes, func(w store.Write) bool { return !isOnceID(w) })
 		u.ErasedAt = math.MaxInt64
-		for _, piece := range u.pieces(pieceBytes, pieceWrites) {
-			if err := loader.Do(u.name, u.step(0, command.LoadPut, piece.effects), nil); err != nil {
-				return err
+		// The name may be both a key that gets a tag, and the tag of others.
+		for _, name := range slices.CompactFunc([][]byte{p.Name, partition.Of([]byte(nameOf(string(p.Name))))}, bytes.Equal) {
+			u.name = name
+			for i := range u.Writes {
+				u.Writes[i] = command.MoveOutcome(u.Writes[i], name)
+			}
+			for _, piece := range u.pieces(pieceBytes, pieceWrites) {
+				if err := loader.Do(name, u.step(0, command.LoadPut, piece.effects), nil); err != nil {
+					return err
+				}
 			}
 		}
 		return nil

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"math"
 	"math/rand/v2"
 	"os"
@@ -17,7 +16,6 @@ import (
 	"github.com/redis/go-redis/v9"
 
 	"github.com/homestead-db/homestead/internal/backup/archive"
-	"github.com/homestead-db/homestead/internal/base/partition"
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/stream"
 	"github.com/homestead-db/homestead/internal/redis/command"
@@ -67,12 +65,14 @@ var errGaveUp = errors.New("the cluster has given up data since this restore beg
 
 // requireWrites fails if any shard of the cluster refuses a plan's token.
 func (j *job) requireWrites(ctx context.Context, p plan) error {
-	probes := map[topology.Shard]load.Command{}
-	for n, shape := 0, j.cluster.Topology(); p.token != "" && len(probes) < shape.Shards; n++ {
-		name := fmt.Append(nil, NoteKey, ":", n)
-		probes[shape.ShardOf(partition.Slot(name))] = load.Atomically(name, []any{"SESSION", p.token}, idleStep(name, nil))
+	if p.token == "" {
+		return nil
 	}
-	err := j.near.RunAll(ctx, slices.Collect(maps.Values(probes)))
+	var probes []load.Command
+	for _, name := range load.KeysOfShards(NoteKey+":", j.cluster.Shards) {
+		probes = append(probes, load.Atomically(name, []any{"SESSION", p.token}, idleStep(name, nil)))
+	}
+	err := j.near.RunAll(ctx, probes)
 	if redis.HasErrorPrefix(err, "BADTOKEN") {
 		return errGaveUp
 	}

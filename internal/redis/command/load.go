@@ -271,3 +271,10 @@ func redactOutcomes(writes []store.Write) {
 		}
 	}
 }
+
+// MoveOutcome returns the put of a ONCE id as another partition would have it.
+func MoveOutcome(w store.Write, name []byte) store.Write {
+	_, id := cutField(w.Key)
+	w.Slot, w.Key = partition.Slot(name), appendOutcomeKey(nil, name, id)
+	return w
+}

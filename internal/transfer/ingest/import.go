@@ -39,7 +39,7 @@ type Options struct {
 	// WaitingSends counts those of a Homestead that is the source. With an error, there may be more.
 	WaitingSends func(context.Context, *load.Server) (int, error)
 	// CopyOnceIDs gives the cluster those of such a source.
-	CopyOnceIDs func(context.Context, *load.Server) error
+	CopyOnceIDs func(_ context.Context, _ *load.Server, nameOf func(key string) string) error
 	// CutOver, unless nil, has it follow the source's changes. It is called once the first copy is
 	// finished, and returns a channel that is closed when the operator asks for the cut-over.
 	CutOver func() <-chan struct{}
@@ -99,6 +99,8 @@ func (j *job) importKeys(ctx context.Context) (err error) {
 		return errors.New("--follow needs a running source, not a file")
 	} else if s != nil && s.IsHomestead() && s.Info["cluster_fingerprint"] == j.Cluster.Info["cluster_fingerprint"] {
 		return errors.New("the source is the cluster itself")
+	} else if s != nil {
+		s.Resume(string(j.ledger.token))
 	}
 	if j.ledger.resumed {
 		say(j.Out, "Resuming the import in %s.", j.State)
@@ -108,7 +110,7 @@ func (j *job) importKeys(ctx context.Context) (err error) {
 	}
 	err = j.untilUndisturbed(ctx, (*pass).copy)
 	if s := j.source.server(); err == nil && s != nil && s.IsHomestead() {
-		err = j.CopyOnceIDs(ctx, s)
+		err = j.CopyOnceIDs(ctx, s, j.Tags.nameOf)
 	}
 	if err == nil {
 		err = j.ledger.finish() // before the verdict, as the keys are the application's from then on

@@ -131,3 +131,17 @@ func TestALedgerDoesNotGrowWithEveryChange(t *testing.T) {
 		t.Errorf("its %d records give %v and %v", l.records, l.keys, l.notes)
 	}
 }
+
+func TestALedgerKeepsItsLastToken(t *testing.T) {
+	path, last := t.TempDir()+"/state", ""
+	for _, token := range []string{"a long token", "short", "compacted", ""} {
+		l, err := openLedger(path, "job")
+		if err != nil || string(l.token) != last {
+			t.Fatalf("a ledger that should have the token %q is %+v, %v", last, l, err)
+		}
+		l.noteToken(token)
+		if last = token; l.flush() != nil || token == "compacted" && l.compact() != nil || l.close() != nil {
+			t.Fatal("it cannot be written")
+		}
+	}
+}

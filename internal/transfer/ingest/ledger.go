@@ -59,6 +59,8 @@ type ledger struct {
 	// notes has the hashes of the source's ids, and of the partitions that the import has keys in.
 	notes map[uint64]struct{}
 	walk  uint32
+	// token is the source's, if that is a Homestead. Each byte has a record, with its place for a hash.
+	token []byte
 }
 
 type holding struct {
@@ -73,8 +75,8 @@ const ledgerPrefix = "homestead import 2 "
 
 // A record is one of these bytes, a hash and a claim.
 const (
-	keyRecord, noteRecord, finishRecord = 'k', 'n', 'f'
-	recordBytes                         = 1 + 5*8
+	keyRecord, noteRecord, tokenRecord, finishRecord = 'k', 'n', 't', 'f'
+	recordBytes                                      = 1 + 5*8
 )
 
 func openLedger(path, job string) (*ledger, error) {
@@ -133,6 +135,8 @@ func (l *ledger) apply(kind byte, hash uint64, c claim) {
 		delete(l.keys, hash)
 	case kind == noteRecord:
 		l.notes[hash] = struct{}{}
+	case kind == tokenRecord:
+		l.token = append(l.token[:min(hash, uint64(len(l.token)))], byte(c.after))
 	case kind == finishRecord:
 		l.finished = true
 	}
@@ -182,6 +186,9 @@ func (l *ledger) compact() error {
 	}
 	for hash := range l.notes {
 		content = appendRecord(content, noteRecord, hash, claim{})
+	}
+	for i, b := range l.token {
+		content = appendRecord(content, tokenRecord, uint64(i), claim{after: uint64(b)})
 	}
 	_, err = file.Write(content)
 	if err = errors.Join(err, file.Sync(), unix.Flock(int(file.Fd()), unix.LOCK_EX)); err == nil {
@@ -299,4 +306,14 @@ func (l *ledger) noteServer(ids []string) {
 
 func (l *ledger) knowsServer(ids []string) bool {
 	return slices.ContainsFunc(ids, func(id string) bool { return l.noted(serverHash(id)) })
+}
+
+func (l *ledger) noteToken(token string) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if token != string(l.token) {
+		for i := range len(token) {
+			l.record(tokenRecord, uint64(i), claim{after: uint64(token[i])})
+		}
+	}
 }

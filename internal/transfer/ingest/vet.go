@@ -52,6 +52,7 @@ func (p *pass) vet(ctx context.Context) error {
 	for _, part := range p.parts {
 		if p.ledger.noteServer(part.IDs); part.Origin != "" {
 			p.ledger.noteServer([]string{part.Origin})
+			p.ledger.noteToken(part.Token)
 		}
 	}
 	if p.AcceptRestart = false; p.CheckOnly || p.ledger.empty() {

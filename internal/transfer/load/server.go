@@ -43,7 +43,7 @@ type Server struct {
 	clock atomic.Pointer[Clock]
 
 	detour  detour
-	session session
+	session *session
 	// replicas has the addresses of those that a standalone server, or its primary, has been seen to have.
 	replicas sync.Map
 }

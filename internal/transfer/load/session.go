@@ -3,9 +3,15 @@ package load
 import (
 	"context"
 	"crypto/rand"
+	"maps"
+	"slices"
+	"strconv"
 	"sync"
 
 	"github.com/redis/go-redis/v9"
+
+	"github.com/homestead-db/homestead/internal/base/partition"
+	"github.com/homestead-db/homestead/internal/base/topology"
 )
 
 // A session shows whether a Homestead still has its data. One that is founded again, restored or
@@ -14,29 +20,60 @@ type session struct {
 	mu        sync.Mutex
 	id, token string
 	broken    bool // an earlier one was
+	// keys has one of each shard, as an order reaches only some.
+	keys [][]byte
 }
 
-// identify completes a part whose Version is the fingerprint. A token does not outlive
-// its run, so the next run can tell only that the cluster may have gone on from there.
+// Resume has each later Survey ask whether a Homestead has kept its data. It takes the Token of an earlier run's part, if any.
+func (s *Server) Resume(token string) { s.session = &session{token: token} }
+
+// identify completes a part whose Version is the fingerprint.
 func (s *session) identify(ctx context.Context, node *redis.Client, p *Part) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	var options []any
-	if s.token != "" {
-		options = []any{"SESSION", s.token}
+	err := s.probe(ctx, node)
+	if redis.HasErrorPrefix(err, "BADTOKEN") {
+		s.id, s.token, s.keys, s.broken = "", "", nil, true
+		err = s.probe(ctx, node)
 	}
-	answer := node.Do(ctx, Atomically([]byte(rand.Text()), options, dateCommand())...) // which needs the right to no key
-	switch err := answer.Err(); {
-	case redis.HasErrorPrefix(err, "BADTOKEN"):
-		s.id, s.broken = rand.Text(), true
-	case err != nil:
-		return err
-	case s.id == "":
+	if s.id == "" {
 		s.id = rand.Text()
 	}
-	if s.token = (reply{answer.Val()}).at(0).text(); !s.broken {
+	if !s.broken {
 		p.Predecessor = p.Version
 	}
-	p.Origin, p.Version, p.IDs = p.Version, p.Version+s.id, []string{s.id}
-	return nil
+	p.Origin, p.Version, p.IDs, p.Token = p.Version, p.Version+s.id, []string{s.id}, s.token
+	return err
+}
+
+// probe passes the token to every shard, or else gets one. Its command needs the right to no key.
+func (s *session) probe(ctx context.Context, node *redis.Client) error {
+	if s.token == "" {
+		answer := node.Do(ctx, Atomically([]byte(rand.Text()), nil, dateCommand())...)
+		s.token = reply{answer.Val()}.at(0).text()
+		return answer.Err()
+	}
+	if s.keys == nil {
+		layout, err := node.Do(ctx, "HS.LAYOUT").Slice()
+		if err != nil {
+			return err
+		}
+		s.keys = KeysOfShards("homestead:probe:", len(layout))
+	}
+	pipe := node.Pipeline()
+	for _, key := range s.keys {
+		pipe.Do(ctx, Atomically(key, []any{"SESSION", s.token}, dateCommand())...)
+	}
+	_, err := pipe.Exec(ctx)
+	return err
+}
+
+// KeysOfShards returns one key in each shard of a Homestead.
+func KeysOfShards(prefix string, shards int) [][]byte {
+	keys, shape := map[topology.Shard][]byte{}, topology.Cluster{Shards: shards}
+	for n := 0; len(keys) < min(shards, topology.Slots); n++ {
+		key := []byte(prefix + strconv.Itoa(n))
+		keys[shape.ShardOf(partition.Slot(key))] = key
+	}
+	return slices.Collect(maps.Values(keys))
 }

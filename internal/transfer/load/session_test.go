@@ -1,6 +1,7 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -8,9 +9,11 @@ import (
 	"testing"
 
 	"github.com/redis/go-redis/v9"
+
+	"github.com/homestead-db/homestead/internal/base/partition"
 )
 
-// A founded server takes only its own token, and lets its user read no key.
+// A founded server has two shards, of which the second takes only its own token. Its user may read no key.
 type founded struct {
 	abandonHook
 	token *string
@@ -18,13 +21,24 @@ type founded struct {
 
 func (f founded) ProcessHook(redis.ProcessHook) redis.ProcessHook {
 	return func(_ context.Context, c redis.Cmder) error {
-		if words := c.Args(); words[2] == "SESSION" && words[3] != *f.token {
-			return Refusal("BADTOKEN of another founding")
-		} else if strings.Contains(fmt.Sprint(words[2:]), fmt.Sprint(words[1])) {
+		switch words := c.Args(); {
+		case words[0] == "HS.LAYOUT":
+		case words[2] == "SESSION" && words[3] != *f.token && partition.Slot(words[1].([]byte)) >= 8192:
+			return Refusal("BADTOKEN")
+		case strings.Contains(fmt.Sprint(words[2:]), fmt.Sprint(words[1])):
 			return Refusal("NOPERM")
 		}
-		c.(*redis.Cmd).SetVal([]any{*f.token})
+		c.(*redis.Cmd).SetVal([]any{*f.token, nil})
 		return nil
+	}
+}
+
+func (f founded) ProcessPipelineHook(redis.ProcessPipelineHook) redis.ProcessPipelineHook {
+	return func(ctx context.Context, commands []redis.Cmder) (err error) {
+		for _, c := range commands {
+			err = cmp.Or(err, f.ProcessHook(nil)(ctx, c))
+		}
+		return err
 	}
 }
 
@@ -41,10 +55,12 @@ func TestAHomesteadThatRefusesItsTokenIsAnotherServer(t *testing.T) {
 	}
 	var s session
 	first := identify(&s)
-	if resumed := identify(new(session))[0]; !Same(first, identify(&s)) || slices.Equal(resumed.IDs, first[0].IDs) || resumed.Predecessor != first[0].Origin {
+	if resumed := identify(&session{token: first[0].Token})[0]; !Same(first, identify(&s)) || slices.Equal(resumed.IDs, first[0].IDs) || resumed.Predecessor != first[0].Origin {
 		t.Error("one run finds a change, or the next is sure of the cluster, or does not know it")
 	}
-	token = "second"
+	if token = "second"; identify(&session{token: first[0].Token})[0].Predecessor != "" {
+		t.Error("the next run takes a cluster that has given up data for the same")
+	}
 	if second := identify(&s); Same(first, second) || slices.Equal(second[0].IDs, first[0].IDs) || second[0].Predecessor != "" || !Same(second, identify(&s)) {
 		t.Error("a cluster that was founded again passes for the same, or keeps changing")
 	}

@@ -30,6 +30,8 @@ type Part struct {
 	Predecessor string
 	// Origin is what a later part may give as its Predecessor, beside the IDs.
 	Origin string
+	// Token is a Homestead's, for Resume.
+	Token string
 	// Version differs after any event that can change many keys without a notice, or hide some from a SCAN under way.
 	Version string
 	// Reaps says that it deletes the overdue keys that a SCAN meets. Otherwise it may count keys that it does not show.
@@ -79,7 +81,7 @@ func (s *Server) survey(ctx context.Context) ([]*Part, error) {
 			ctx, cancel := context.WithTimeout(ctx, surveyTime)
 			defer cancel()
 			info := node.InfoMap(ctx, "cluster")
-			if p.Version, err = info.Item("Cluster", "cluster_fingerprint"), info.Err(); err == nil {
+			if p.Version, err = info.Item("Cluster", "cluster_fingerprint"), info.Err(); err == nil && s.session != nil {
 				err = s.session.identify(ctx, node, p)
 			}
 			if err == nil {
