@@ -51,6 +51,20 @@ func TestALogThatBeginsLateBesideNoCheckpointIsALoss(t *testing.T) {
 	}
 }
 
+func TestAReplicaStartsOnABlankLogThatBeginsLate(t *testing.T) {
+	r := &replica{marks: memoryMarks{}}
+	l := NewLog(0, r, nil)
+	l.Replay(Header{Point: Point{Term: 1, Index: 5}, PrevTerm: 1, class: blank}, wal.Location{Segment: 3})
+	g := New(Config{
+		Account: new(balance.Ledger).Open(),
+		Self:    3, Checkpoint: Checkpoint{Members: founders}, Log: l, Lost: true, Marks: r.marks,
+		Env: r, Machine: idleMachine{}, Logger: slog.New(slog.DiscardHandler),
+	})
+	if m := g.describe(); m.Trust != provenance.Broken {
+		t.Errorf("the replica says %+v", m)
+	}
+}
+
 func TestReplayOfEntriesThatWereAppendedAgain(t *testing.T) {
 	for name, c := range map[string]struct {
 		spans []span // after entries 1 to 4, each in the next segment

@@ -18,7 +18,6 @@ import (
 // judgeAge is for a start. A folder of a later founding has been restored, if it has no place.
 func (g *Group) judgeAge() {
 	own := g.marks.Imprint()
-	g.inherited = g.lastKept().Index
 	g.unplaced = own.Placed() && !g.log.memory.Imprint.Placed() && founding.ID(own.Founding).Format() < 6
 }
 
