@@ -14,3 +14,5 @@
 **Cost.** None. No message changes, and a cell of v0.7.0 answers the same request.
 
 **Tests.** `TestARegionIsTakenOverAtEachStage` kills each of four regions at each of seven steps. Without the fix it fails at `member`, for all three old regions. The earlier test of that kind brought the region back at once, which hid the wait. `TestARegionThatDiesAsAnotherBecomesAMemberCanBeRemoved` has the removal. The model `resizing` has the new round, and loses a write with fewer answers (`QuorumToVote`), or with one from a cell in doubt (`SureToVote`).
+
+**Seeds.** Without the fix, none of the first 100 seeds of `TestRegionsComeAndGo` stalled, as all their faults pass. In every ninth, a region now stays dark until it has been taken over. With a joining cell put in doubt again, 6 of the first 200 of those make no progress. With the fix, all do.

@@ -8,6 +8,7 @@ import (
 	"github.com/homestead-db/homestead/internal/base/membership"
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/directory"
+	"github.com/homestead-db/homestead/internal/lab/history"
 )
 
 // fileFounders gives the founding regions' processes a file without the others.
@@ -141,5 +142,35 @@ func drawResizing(random *rand.Rand, l *layout) func(*world) {
 		clients.stopped = true
 		w.await(3*recoveryTime, r.unfinished)
 		undrain()
+	}
+}
+
+const darkResizeEvery = 9
+
+// drawDarkAddition returns an addition at some stage of which an old region dies. That returns only once its users have been served elsewhere.
+func drawDarkAddition(random *rand.Rand, l *layout) func(*world) {
+	l.regions, l.added, l.shards = pick(random, 4, 4, 5), 1, min(l.shards, 5)
+	return func(w *world) {
+		w.await(recoveryTime, func() string { return w.unready(w.memberNodes()) })
+		old := w.regions - 1
+		r, stages := w.resize(directory.Order{Region: topology.Region(old), Add: true}), random.IntN(1+2*w.shards)
+		w.runUntil(3*recoveryTime, func() bool {
+			return len(r.orders) == 0 && w.coverage["a region has reached its next stage"] >= stages
+		})
+		w.run(w.between(0, pick(random, 100*millisecond, second)))
+		dark := topology.Region(random.IntN(old))
+		restart := pick(random, w.kill, w.reboot, w.pause)(w.nodesIn(dark)...)
+		var write *request
+		w.await(recoveryTime, func() string {
+			if write != nil && write.Outcome == history.OK {
+				return ""
+			} else if write == nil || write.Outcome != "" {
+				op := history.Op{Kind: history.Write, Partition: w.homed(dark, "probe"), ID: w.nextWrite()}
+				write = w.send(w.gateway((dark+1)%topology.Region(old)), &request{Op: op})
+			}
+			return "a dark region's users cannot write"
+		})
+		restart()
+		w.await(3*recoveryTime, r.unfinished)
 	}
 }

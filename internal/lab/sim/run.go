@@ -46,6 +46,8 @@ func run(seed uint64, resizing bool, trace Trace) Result {
 	}
 	var script func(*world)
 	switch {
+	case resizing && seed%darkResizeEvery == 0:
+		script = drawDarkAddition(random, &l)
 	case resizing:
 		script = drawResizing(random, &l)
 	case seed%ordealEvery == 0:
