@@ -125,16 +125,19 @@ func expectWait(t *testing.T, table *Table, shift provenance.StartNumber, mend f
 
 func TestAFolderNeverGetsAheadOfARosterThatVouchesForIt(t *testing.T) {
 	folder, home := t.TempDir(), t.TempDir()
-	boot := func(home string) *Table {
+	boot := func(home string, writable bool) *Table {
 		t.Setenv("HOME", home)
 		t.Setenv("XDG_CACHE_HOME", home)
-		roster, _ := OpenRoster(folder, "node", 1, func(err error) { t.Error(err) })
+		roster, err := OpenRoster(folder, "node", 1, func(err error) { t.Error(err) })
+		if (err == nil) != writable {
+			t.Errorf("with the cache %q, the error is %v", home, err)
+		}
 		table := Private(1)
 		table.SetRoster(roster)
 		return table
 	}
-	for _, home := range []string{"", filepath.Join(folder, "home"), home} { // of which only the last takes a note
-		table := boot(home)
+	for i, home := range []string{"", filepath.Join(folder, "home"), home} {
+		table := boot(home, i == 2)
 		if table.NextShift(0, 0) == 0 {
 			t.Errorf("with the cache %q, a new folder takes no shift", home)
 		}
@@ -152,16 +155,56 @@ func TestAFolderNeverGetsAheadOfARosterThatVouchesForIt(t *testing.T) {
 		func(table *Table) error { table.GiveUp(); return nil },
 		func(*Table) error { return errors.Join(os.Remove(cache), os.RemoveAll(inner)) },
 	} {
-		table := boot(home)
+		table := boot(home, false)
 		if table.Supersedes(0, inShift(1<<60)) || !table.Supersedes(0, inShift(1<<60-1)) || table.NextShift(0, 0) <= 1<<60 {
 			t.Errorf("a roster that cannot be saved misjudges folders by %+v", table.entry(0))
 		}
 		expectWait(t, table, 1<<61, func() error { return mend(table) })
 		_ = table.Close()
 	}
-	table := boot(home)
+	table := boot(home, true)
 	if _ = table.Close(); table.LastShift(0) != 1<<61 {
 		t.Errorf("the mended roster has %+v", table.entry(0))
+	}
+}
+
+// The cache's volume is unmounted, while the node runs or between two starts, and is back after a reboot.
+func TestARosterThatWasOutOfSightVouchesForNoLaterFolder(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		folder, cache := t.TempDir(), t.TempDir()
+		t.Setenv("HOME", cache)
+		t.Setenv("XDG_CACHE_HOME", cache)
+		start := func(boot uint64) *Table {
+			roster, err := OpenRoster(folder, "node", boot, func(err error) { t.Error(err) })
+			if err != nil {
+				t.Fatal(err)
+			}
+			roster.close() // which only ends its mending
+			table := Private(1)
+			table.SetRoster(roster)
+			return table
+		}
+		table := start(1)
+		table.note(0, inShift(5), 0)
+		path, _ := notePath("rosters", folder, "node")
+		stamp, mask := readStamp(folder)
+		hidden := os.Rename(path, path+".hidden")
+		if restarts {
+			table = start(1)
+		}
+		table.note(0, inShift(6), 0)
+		if start(2).roster.ID != 1 {
+			t.Error("the later roster does not vouch for the folder")
+		}
+		if err := errors.Join(hidden, os.Rename(path+".hidden", path)); err != nil {
+			t.Fatal(err)
+		}
+		if id := start(3).roster.ID; id == 1 || start(4).roster.ID != id {
+			t.Errorf("with a restart: %t, any snapshot since would pass, or the folder moves at every start", restarts)
+		}
+		if stampFolder(folder, stamp, mask); start(5).roster.ID != 1 {
+			t.Error("the roster no longer vouches for a folder that has served under no other")
+		}
 	}
 }
 

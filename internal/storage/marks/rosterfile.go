@@ -12,9 +12,10 @@ import (
 	"time"
 
 	"github.com/homestead-db/homestead/internal/storage/headroom"
+	"github.com/homestead-db/homestead/internal/sys/directio"
 )
 
-// A roster's file is text, in records of one length: first its id, and then each entry. Records keep their places and
+// A roster's file is text, in records of one length: first its id and its stamp, and then each entry. Records keep their places and
 // cross no sector, so a torn write mixes only old ones and new. v0.7.0 has just the id and each entry's first line.
 const (
 	idLayout    = "roster %x\n"
@@ -45,6 +46,10 @@ type rosterFile struct {
 	mu       sync.Mutex
 	content  []byte
 	from, to int // what is unsaved of it
+	// stamp is the content's, and spent says that some file has had it.
+	stamp []byte
+	spent bool
+	mask  uint64
 }
 
 // OpenRoster returns that of the node with some identity, for whatever is mounted as some folder. It is in the user's
@@ -56,13 +61,15 @@ func OpenRoster(folder, identity string, id uint64, failed func(error)) (*Roster
 	r.ID = id
 	path, err := notePath("rosters", folder, identity)
 	if err != nil {
+		stampFolder(folder, newStamp(), 0)
 		return r, err
 	}
-	saved, _ := os.ReadFile(path)
-	r.parse(string(saved))
-	f := &rosterFile{folder: folder, path: path, failed: failed, content: blankRecord()}
+	saved, unread := os.ReadFile(path)
+	f := &rosterFile{folder: folder, path: path, failed: failed, content: blankRecord(), stamp: stampIn(saved), spent: true}
+	f.vouches.Store(r.parse(string(saved)) || directio.Unreadable(unread))
 	copy(f.content, fmt.Sprintf(idLayout, r.ID))
-	f.vouches.Store(f.hasID(saved))
+	f.mask = maskFor(folder, f.stamp)
+	r.ID ^= f.mask
 	for place, e := range r.entries {
 		f.put(e, place)
 	}
@@ -75,8 +82,8 @@ func OpenRoster(folder, identity string, id uint64, failed func(error)) (*Roster
 	return r, err
 }
 
-func (r *Roster) parse(saved string) {
-	_, _ = fmt.Sscanf(saved, idLayout, &r.ID) // or else it keeps the given one
+func (r *Roster) parse(saved string) (hasID bool) {
+	ids, _ := fmt.Sscanf(saved, idLayout, &r.ID) // or else it keeps the given one
 	previous := ""
 	for line := range strings.Lines(saved + "\n") {
 		var e entry
@@ -86,6 +93,7 @@ func (r *Roster) parse(saved string) {
 		}
 		previous = line
 	}
+	return ids == 1
 }
 
 func blankRecord() []byte { return fmt.Appendf(nil, "%*s", recordBytes, "\n") }
@@ -105,8 +113,9 @@ func (f *rosterFile) put(e entry, place int) {
 	f.from, f.to = min(f.from, at), max(f.to, at+recordBytes)
 }
 
-func (f *rosterFile) hasID(saved []byte) bool {
-	return bytes.HasPrefix(saved, f.content[:bytes.IndexByte(f.content, '\n')+1])
+func (f *rosterFile) isStamped() bool {
+	saved, _ := os.ReadFile(f.path)
+	return f.stamp != nil && bytes.Equal(stampIn(saved), f.stamp)
 }
 
 // save returns once no earlier records can vouch for a folder, or the file has been stopped.
@@ -144,6 +153,10 @@ func (f *rosterFile) overwrite(records []byte, at int) error {
 }
 
 func (f *rosterFile) rewrite() error {
+	if f.spent && !f.isStamped() {
+		f.stamp, f.spent = newStamp(), false
+	}
+	copy(f.content[bytes.IndexByte(f.content, '\n')+1:recordBytes-1], f.stamp)
 	err := CheckNotes(f.folder)
 	if err == nil {
 		err = writeNote(f.path, f.content)
@@ -151,9 +164,12 @@ func (f *rosterFile) rewrite() error {
 	if headroom.NoRoom(err) && f.rewriteInPlace() == nil {
 		err = nil
 	}
-	if !f.vouches.Load() { // and even an attempt that has failed may have left the id
-		saved, _ := os.ReadFile(f.path)
-		f.vouches.Store(err == nil || f.hasID(saved))
+	if err == nil || f.isStamped() { // as even an attempt that has failed may have left the id
+		f.spent = true
+		f.vouches.Store(true)
+	}
+	if err == nil || !f.vouches.Load() { // so the node goes on
+		stampFolder(f.folder, f.stamp, f.mask)
 	}
 	return err
 }
