@@ -22,6 +22,7 @@ func (c *conn) executeBlocking(name []byte, spec *command.Spec, args [][]byte) {
 	}
 	waiting, cancel := context.WithTimeout(c.server.stopping, cmp.Or(wait.Timeout, math.MaxInt64))
 	defer cancel()
+	c.waitEnd = c.now + min(cmp.Or(wait.Timeout, math.MaxInt64), math.MaxInt64-c.now)
 	pinned := command.PinIDs(args, func(read [][]byte) (reply []byte, ok bool) {
 		ok = c.attempt(name, command.Lookup(read[0]), read, func(result *call.Result) bool {
 			reply = append(reply, result.Reply...)
@@ -30,6 +31,10 @@ func (c *conn) executeBlocking(name []byte, spec *command.Spec, args [][]byte) {
 		return reply, ok
 	})
 	if !pinned || !c.attempt(name, spec, args, foundNothing) {
+		return
+	}
+	if c.now-c.waitEnd >= c.server.limits.roomTimeout/4 { // so there may be no time for another
+		c.work.out = resp.AppendNullArray(c.work.out, c.resp3)
 		return
 	}
 	wait, _ = command.WaitOf(spec, args)
@@ -88,7 +93,7 @@ func (c *conn) isMet(name []byte, condition [][]byte, otherwise func([]byte, *ca
 	k, ended := c.prepare(call.Read, name), false
 	blocking.Ask(&k.Request, condition)
 	program := k.Program
-	c.dispatch(shape{render: func(out []byte, result *call.Result) []byte {
+	c.dispatchForWait(shape{render: func(out []byte, result *call.Result) []byte {
 		if ended, met = true, wasRead(result) && !program.Unmet(result.Reply); met {
 			return out
 		}
@@ -109,7 +114,8 @@ func foundNothing(result *call.Result) bool {
 // attempt runs a command to its end. Its result becomes the reply, unless it is to be withheld.
 func (c *conn) attempt(name []byte, spec *command.Spec, args [][]byte, withhold func(*call.Result) bool) (withheld bool) {
 	ended := false
-	c.executeIn(name, spec, args, shape{render: func(out []byte, result *call.Result) []byte {
+	c.prepareCommand(kindOf(spec), name, args)
+	c.dispatchForWait(shape{render: func(out []byte, result *call.Result) []byte {
 		if ended, withheld = true, withhold(result); withheld {
 			return out
 		}
@@ -117,6 +123,17 @@ func (c *conn) attempt(name []byte, spec *command.Spec, args [][]byte, withhold 
 	}})
 	c.await(func() bool { return ended })
 	return withheld
+}
+
+// dispatchForWait has all the calls that follow the end of a wait share the time of one request.
+func (c *conn) dispatchForWait(s shape) {
+	k := &c.work.call
+	if k.Waited = max(c.now-c.waitEnd, 0); k.Waited < c.server.limits.roomTimeout {
+		c.dispatch(s)
+		return
+	}
+	s.readOnly = !k.Kind.Changes()
+	c.refuse(s, []byte("the timeout has passed, and there was no time for a last attempt"))
 }
 
 // clientLeft reports whether the connection is known to have ended.

@@ -212,3 +212,29 @@ func TestAWaiterWithManyKeysKeepsOneReadAndItsPlace(t *testing.T) {
 	second.expect(`["{q}i" "2"]`)
 	first.expect(`["{q}e" "1"]`)
 }
+
+func TestNoCallStartsLongAfterAWaitsTimeout(t *testing.T) {
+	for _, c := range []struct{ blocked, write, want string }{
+		{"BLPOP a 0.001", "RPUSH a job", "nil"},
+		{"XREAD BLOCK 1 STREAMS a $", "XADD a 1 f v", "-TRYAGAIN: the timeout has passed…"},
+	} {
+		r := startRig(t, nil)
+		p := r.dial()
+		r.backend.hold()
+		p.send("DEL a", c.blocked) // so that a read too is a call
+		calls := r.backend.take(t, 2)
+		for _, k := range calls {
+			r.backend.locked(func() { r.backend.run(k) })
+		}
+		r.awaitConn("its timeout has long passed", func(c *conn) bool {
+			c.waitEnd -= 2 * r.limits.roomTimeout
+			return true
+		})
+		r.dial().play(c.write + " -> …")
+		for _, k := range calls {
+			k.Done(k)
+		}
+		p.expect("0", c.want)
+		p.play("EXISTS a -> 1")
+	}
+}
