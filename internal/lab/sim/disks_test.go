@@ -1,13 +1,16 @@
 package sim
 
 import (
+	"bytes"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/call"
+	"github.com/homestead-db/homestead/internal/core/host"
 	"github.com/homestead-db/homestead/internal/lab/history"
+	"github.com/homestead-db/homestead/internal/storage/wal"
 )
 
 func TestNoWriteIsConfirmedWithoutAQuorumAndAPartner(t *testing.T) {
@@ -142,5 +145,39 @@ func TestCellThatMayHaveForgottenWaitsForADarkRegion(t *testing.T) {
 				w.must(w.write(w.gateway(usEast), w.homed(euNorth, "user")))
 			})
 		})
+	}
+}
+
+// Damage is a fault of its own, which the fault model rations.
+func TestACrashTearsTheRealLogAndNeverDamagesIt(t *testing.T) {
+	t.Parallel()
+	l, random, torn := referenceLayout(), newRandom(0), 0
+	l.realFiles = true
+	reopen := func(d disk) (log host.Disk, records int) {
+		_, open, err := d.open(l)
+		must(err)
+		log, err = open(func([]byte, wal.Location) error { records++; return nil })
+		must(err)
+		return log, records
+	}
+	for range 100 {
+		const appended = 8
+		d := l.newFolder().disk
+		log, _ := reopen(d)
+		for range appended {
+			log.Append(nil, bytes.Repeat([]byte{1}, 1+random.IntN(300)))
+		}
+		left := d.crash(random).(*files)
+		d.close()
+		expected := left.synced
+		log, kept := reopen(left)
+		if left.close(); kept != expected || log.Damage() != (wal.Location{}) {
+			t.Fatalf("the log has %d records of %d, and damage at %v", kept, expected, log.Damage())
+		} else if kept%appended != 0 {
+			torn++
+		}
+	}
+	if torn == 0 {
+		t.Error("no sync was torn")
 	}
 }

@@ -21,6 +21,9 @@ const (
 	// The real log pads each sync to a block, so its segments hold far fewer records.
 	padding         = 32
 	maxSegmentBytes = 256 << 10
+
+	sectorBytes       = 512
+	recordHeaderBytes = 8 // before each record of the real log
 )
 
 // files are a disk with the real log and the real store, on a file system in memory.
@@ -114,9 +117,20 @@ func (f *files) crash(random *rand.Rand) disk {
 	}
 	left := f.copy().(*files)
 	if syncing && random.IntN(2) == 0 {
-		left.garble(left.synced - 1)
+		left.loseLastSector()
 	}
 	return left
+}
+
+// loseLastSector leaves other bytes in the one where the last record begins. The log would take a single wrong byte for damage.
+func (f *files) loseLastSector() {
+	sector := f.records[f.synced-1]
+	sector.Offset -= sector.Offset % sectorBytes
+	f.records = slices.DeleteFunc(f.records, func(at wal.Location) bool {
+		return at.Segment == sector.Segment && at.Offset+recordHeaderBytes+at.Length > sector.Offset
+	})
+	f.synced = len(f.records)
+	f.invert(sector, sectorBytes)
 }
 
 func (f *files) tear(random *rand.Rand) {
@@ -129,12 +143,18 @@ func (f *files) tear(random *rand.Rand) {
 func (f *files) garble(record int) {
 	at := f.records[record]
 	f.records, f.synced = slices.Delete(f.records, record, record+1), f.synced-1
+	f.invert(at, 1)
+}
+
+func (f *files) invert(at wal.Location, bytes int) {
 	file, err := f.fs.OpenReadWrite(segmentPath(at.Segment), vfs.WriteCategoryUnspecified)
 	must(err)
-	var b [1]byte
-	_, unread := file.ReadAt(b[:], int64(at.Offset))
-	b[0] = ^b[0]
-	_, unwritten := file.WriteAt(b[:], int64(at.Offset))
+	b := make([]byte, bytes)
+	_, unread := file.ReadAt(b, int64(at.Offset))
+	for i := range b {
+		b[i] = ^b[i]
+	}
+	_, unwritten := file.WriteAt(b, int64(at.Offset))
 	must(cmp.Or(unread, unwritten, file.Sync(), file.Close()))
 }
 
