@@ -262,3 +262,28 @@ func TestLeaderThatRemovesItselfMakesWayAtOnce(t *testing.T) {
 		w.expect(slices.ContainsFunc(nodes[2:], func(p *process) bool { return p.cells()[0].Announcement() != nil }), "nobody leads")
 	})
 }
+
+// With two regions, only the sick leader could renew the other's lease.
+func TestALeaseThatRunsOutBetweenTwoRegionsCostsNoTakeover(t *testing.T) {
+	t.Parallel()
+	l, lapses := referenceLayout(), 0
+	l.regions = 2
+	playOn(t, l, 12, func(w *world) {
+		w.run(w.between(0, 100*millisecond))
+		heal := w.apart(regions(usWest), bothWays, usEast) // for less than a failover takes
+		w.run(w.between(400*millisecond, 600*millisecond))
+		w.kill(w.leader(usEast))
+		heal()
+		p, healed := w.probe(w.gateway(usWest), w.homed(usWest, "user"), true), w.now
+		w.run(3 * second)
+		w.stop(p)
+		w.expect(w.coverage[takeover] == 0, "%d takeovers", w.coverage[takeover])
+		for _, r := range p.requests {
+			w.expect(r.Start < healed+second || r.Outcome == history.OK && r.End-r.Start < 80*millisecond, "a request was held up: %+v", r.Op)
+		}
+		lapses += w.coverage["no longer owning the lane"]
+	})
+	if lapses == 0 && !testing.Short() {
+		t.Error("no lease ran out")
+	}
+}
