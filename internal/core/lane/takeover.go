@@ -100,8 +100,9 @@ func (e *Replicator) betterHome(t *track, region topology.Region, now time.Durat
 }
 
 func (e *Replicator) tickTakeover(t *track, now time.Duration) {
-	if e.InDoubt() {
+	if e.InDoubt() || e.awaitsFirstRecoveries() {
 		t.intake.doubtedAt = now
+		return
 	}
 	if !t.open || t.takeover != nil || t.tenure != nil || now < t.quietUntil || !e.able(now) {
 		return
@@ -116,6 +117,14 @@ func (e *Replicator) tickTakeover(t *track, now time.Duration) {
 	if now >= max(t.grant.until, t.quietUntil, e.reservedUntil(t))+time.Duration(rank)*bidStagger {
 		e.startTakeover(t, false, now)
 	}
+}
+
+// awaitsFirstRecoveries keeps a shard that is being founded without entries, until every region has recovered or was declared lost.
+// One that has not looks as if it had been emptied. After a power cut the shard is then vacant, and does not wait for folders that never were.
+func (e *Replicator) awaitsFirstRecoveries() bool {
+	return !e.state.HasEntries() && e.lanes[e.self].log.Promised < restartEpoch && slices.ContainsFunc(e.peers, func(p *peer) bool {
+		return p.confirms && e.state.lineages[p.region].Losses == 0 && (p.heardAt == 0 || p.beacon.InDoubt)
+	})
 }
 
 // reservedUntil leaves a lane that has had no owner to its own region, for a while. A new shard's

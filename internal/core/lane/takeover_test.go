@@ -108,23 +108,35 @@ func TestTakerWritesOnlyOnceItHasAppliedItsOpening(t *testing.T) {
 	}
 }
 
-// A new shard's cells recover one after another, and three of them are enough for a takeover.
+// startLate starts an empty shard, whose last cell takes some time longer to recover.
+func startLate(t *testing.T, founding bool, late time.Duration) *shard {
+	s := newShard(t)
+	s.mail = nil
+	for _, c := range s.cells {
+		c.wipe()
+	}
+	s.run(2 * time.Second)
+	s.cells[0].replicator.StartEmpty(founding)
+	until := s.now + late
+	s.lose = func(m letter) bool { return s.now < until && m.to == 3 && is[*Report](m) }
+	return s
+}
+
+// A new shard's cells recover one after another, and three of them are enough for a takeover. Only a founding waits for the last.
 func TestANewLaneIsLeftToItsRegionForAWhile(t *testing.T) {
-	for late, want := range map[time.Duration]int{100 * time.Millisecond: 3, 2 * time.Second: 3, time.Minute: 2} {
-		s := newShard(t)
-		s.mail = nil
-		for _, c := range s.cells {
-			c.wipe()
-		}
-		s.run(2 * time.Second)
-		s.cells[0].replicator.StartEmpty(true)
-		until := s.now + late
-		s.lose = func(m letter) bool { return s.now < until && m.to == 3 && is[*Report](m) }
-		for end := s.now + 5*time.Second; s.now < end && s.cells[0].state.Logs[3].Final == 0; {
-			s.run(10 * time.Millisecond)
-		}
-		if s.run(100 * time.Millisecond); s.cells[want].replicator.Tenure(3) == 0 {
-			t.Errorf("with cell 3 late by %v, cell %d does not own its lane: %v", late, want, &s.cells[0].state.Logs[3])
+	for _, founding := range []bool{false, true} {
+		for late, want := range map[time.Duration]int{100 * time.Millisecond: 3, 2 * time.Second: 3, time.Minute: 2} {
+			s := startLate(t, founding, late)
+			if founding && want != 3 {
+				s.run(late)
+				want = 3
+			}
+			for end := s.now + 5*time.Second; s.now < end && s.cells[0].state.Logs[3].Final == 0; {
+				s.run(10 * time.Millisecond)
+			}
+			if s.run(100 * time.Millisecond); s.cells[want].replicator.Tenure(3) == 0 {
+				t.Errorf("with cell 3 late by %v, and founding %v, cell %d does not own its lane: %v", late, founding, want, &s.cells[0].state.Logs[3])
+			}
 		}
 	}
 }

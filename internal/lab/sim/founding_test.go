@@ -490,3 +490,23 @@ func TestOneOrderFoundsOnce(t *testing.T) {
 		})
 	}
 }
+
+// The last region has helped the others to recover, and has yet to itself. So it looks as if it had lost its disks.
+func TestAFoundingOutlivesAPowerCutBeforeItsLastRegionHasRecovered(t *testing.T) {
+	t.Parallel()
+	playUnfounded(t, scriptSeeds, func(w *world) {
+		for _, p := range w.nodesIn(euNorth) {
+			p.ignores = func(e host.Event) bool { return strings.Contains(render(reflect.ValueOf(e)), "lane.Report{") }
+		}
+		w.found(w.nodes()[0])
+		w.run(5 * second)
+		w.expect(w.coverage["the cell has recovered"] == w.shards*(w.regions-1), "%d cells have recovered", w.coverage["the cell has recovered"])
+		for _, p := range w.nodes() {
+			p.ignores = nil
+		}
+		w.reboot(w.processes...)()
+		w.run(second)
+		w.mustFound(w.gateway(usEast))
+		w.expectNext(euNorth, w.homed(euNorth, "user"), 0)
+	})
+}
