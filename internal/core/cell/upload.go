@@ -16,7 +16,7 @@ import (
 // When the logs cannot bring a replica or a whole cell up to date, it is sent a snapshot
 // of another's data. This file is the sender's side. The other is package receiver.
 
-// serveMember answers a replica that rebuilds.
+// serveMember answers a replica that rebuilds, or a damaged leader that loads this one's data.
 func (c *Cell) serveMember(id topology.NodeID, m *snapshot.Request) {
 	c.sender.Receive(m, func() *snapshot.Upload {
 		if node, known := c.env.Lookup(id); known && node.Region != c.self.Region {
@@ -24,6 +24,9 @@ func (c *Cell) serveMember(id topology.NodeID, m *snapshot.Request) {
 				return c.uploadTo(node.Region, m, c.lanes.SummaryWithLineages())
 			}
 			return nil
+		}
+		if id == c.group.Leader() && c.group.Basis().Stale && m.Needs != (lane.Vector{}) { // a rebuild names no needs
+			return c.uploadTo(c.self.Region, m, c.lanes.Summary())
 		}
 		if !c.group.MayCopyTo(id) || c.unsound() && !c.unrelieved() {
 			return nil
@@ -55,7 +58,7 @@ func (c *Cell) uploadTo(region topology.Region, m *snapshot.Request, summary *la
 		source = snapshot.Ahead(data, c.cluster, reached, m.Merging)
 	}
 	return c.upload(source, c.receiver.Checkpoint(summary), func() group.Index {
-		if c.leader != nil {
+		if c.leader != nil && region != c.self.Region {
 			reached.Merge(new(c.leader.replicator.FinalIn(region)))
 		}
 		if first, found := c.lanes.SourceAfter(reached); found {

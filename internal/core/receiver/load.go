@@ -38,6 +38,8 @@ type Leader interface {
 //
 // The cell is frozen meanwhile: one that went on applying entries would pass the copy. It keeps
 // its data and its log, so it is still a source, and can thaw if the logs will do after all.
+//
+// A damaged cell's last resort is a member of its own that is behind the log, but has missed nothing that the lanes have applied.
 type RegionCopy struct {
 	receiver   *Receiver
 	leader     Leader
@@ -49,6 +51,7 @@ type RegionCopy struct {
 type attempt struct {
 	transfer *transfer
 	from     topology.Region
+	member   topology.NodeID // if that is the cell's own
 	needs    lane.Vector
 	merging  *merging
 	// strandedAt is since when no region has had a copy that would do.
@@ -258,15 +261,27 @@ func (l *RegionCopy) others() []topology.Region {
 	return l.receiver.cluster.ByDistance(l.receiver.self.Region)[1:]
 }
 
-// sources returns those that could send a copy.
+// sources returns those that could send a copy, and last the cell's own if a member might.
 func (l *RegionCopy) sources(now time.Duration) []topology.Region {
-	return slices.DeleteFunc(slices.Clone(l.others()), func(from topology.Region) bool {
+	sources := slices.DeleteFunc(slices.Clone(l.others()), func(from topology.Region) bool {
 		return now < l.shunned[from] || !l.replicator.Offers(from, l.needs)
 	})
+	if r := l.receiver; r.replica.Unsound() && now >= l.shunned[r.self.Region] && r.replica.Group().SoundLaggard() != 0 {
+		sources = append(sources, r.self.Region)
+	}
+	return sources
 }
+
+// IsFrom reports whether a member is sending the copy.
+func (l *RegionCopy) IsFrom(id topology.NodeID) bool { return l.transfer != nil && l.member == id }
 
 func (l *RegionCopy) download(at ResumePoint, merging lane.Vector, now time.Duration) {
 	r, send := l.receiver, func(m *snapshot.Request) { l.leader.Send(at.From, m) }
+	if l.member = 0; at.From == r.self.Region {
+		r.logger.Info("loading the data of a member that is behind the log")
+		member := r.replica.Group().SoundLaggard()
+		l.member, send = member, func(m *snapshot.Request) { r.env.SendBulk(member, m) }
+	}
 	l.from, r.noRoom.level = at.From, l.leader.Shortage()
 	l.transfer = r.transfer(r.env.Link(at.From), at.Position, snapshot.Wants{Needs: l.needs, Merging: merging}, send, now)
 }
@@ -304,13 +319,20 @@ func (l *RegionCopy) Receive(m *snapshot.Chunk) {
 	if t.Receive(m, now) {
 		record := &Chunk{Snapshot: m.Snapshot, Cursor: m.Cursor, Next: m.Next, Effects: m.Effects, From: l.from, End: m.End().Offset, Merges: t.Merges()}
 		if m.Last() {
-			if err := l.conclude(record, l.receiver.replica.Decode(m.Meta).Lanes); err != nil {
+			summary := l.receiver.replica.Decode(m.Meta).Lanes
+			if l.member != 0 && !l.lanes().Includes(summary) { // it may be of a history that was given up
+				l.shunned[l.from] = now + damagedShunTime
+				l.abandon()
+				return
+			}
+			if err := l.conclude(record, summary); err != nil {
 				l.conflict(err, now)
 				return
 			}
 			t.turn.Release()
 			t.link.Copied(now-t.beganAt, now)
 		}
+		record.Merges = record.Merges || l.member != 0 // the next leader would not know whom to ask
 		l.propose(record)
 	}
 	l.Tick(now)

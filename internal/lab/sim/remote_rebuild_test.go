@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/core/call"
 )
 
 const remoteRebuild = "rebuilding the replica from another region, as its data is damaged, and no member can follow it"
@@ -77,4 +78,50 @@ func TestADamagedLeaderAndAStaleMemberNeedNoThird(t *testing.T) {
 		w.kill(nodes[2])
 		w.await(recoveryTime, func() string { return w.unready(nodes[:2]) })
 	})
+}
+
+// leaveOneSoundLaggard destroys all regions but us-east, where only a member that is behind the others' logs has sound data.
+func (w *world) leaveOneSoundLaggard() (nodes []*process) {
+	nodes = w.nodesIn(usEast)
+	w.stock(usWest, usWest, "old", 100, 200, 10*millisecond)
+	w.run(10 * second)
+	back := all(w.kill(nodes[2]), w.wipe(others(w.nodes(), nodes...)...))
+	for range 200 { // which adds to the cell's log, and to no lane
+		w.order(usEast, call.Undrain, 0)
+		w.run(20 * millisecond)
+	}
+	w.run(5 * second)
+	w.spoilStores(nodes[:2]...)
+	w.run(5 * second)
+	back()
+	return nodes
+}
+
+func TestADamagedCellLoadsTheDataOfItsStaleMember(t *testing.T) {
+	t.Parallel()
+	playOn(t, threeCrampedRegions(), scriptSeeds, func(w *world) {
+		laggard := w.leaveOneSoundLaggard()[2]
+		w.until("its being stale", func() bool { return len(laggard.cells()) > 0 && laggard.cells()[0].Group().Basis().Stale })
+		w.await(recoveryTime, func() string { return w.unready(w.nodes()) })
+	})
+}
+
+// It takes -seeds too.
+func TestALoadFromAStaleMemberOutlastsFaults(t *testing.T) {
+	t.Parallel()
+	first, last := flaggedSeeds(t, 2)
+	for seed := first; seed <= last; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			playSeed(t, threeCrampedRegions(), seed, func(w *world) {
+				nodes := w.leaveOneSoundLaggard()
+				w.until("the load", func() bool { return w.coverage["loading the data of a member that is behind the log"] > 0 })
+				w.run(w.between(0, pick(w.random, 3*millisecond, 30*millisecond, 300*millisecond)))
+				end := pick(w.random, w.kill, w.reboot, w.pause)(pick(w.random, nodes[:1], nodes[1:2], nodes[2:], nodes, w.nodes())...)
+				w.run(w.between(0, 8*second))
+				end()
+				w.await(2*recoveryTime, func() string { return w.unready(w.nodes()) })
+			})
+		})
+	}
 }
