@@ -10,6 +10,6 @@
 
 **Cost.** A region that fails during the last second of a founding now holds it up until it is back, as one that fails earlier always did. `start-empty` is unchanged.
 
-**Rejected.** Letting the order give up the folders: a founder on an old disk does not know that its founding was finished.
+**Rejected.** Letting the order give up the folders: a founder on an old disk does not know that its founding was finished. Telling a founding from `start-empty` by its low epochs: they follow the date.
 
 **Tests.** `TestAFoundingOutlivesAPowerCutBeforeItsLastRegionHasRecovered`. `TestANewLaneIsLeftToItsRegionForAWhile` had a founding go on without a region that is a minute late. It now asserts all that it did of `start-empty`, and that a founding keeps the lane for that region.

@@ -23,6 +23,8 @@ type shard struct {
 	now     time.Duration
 	cells   []*testCell
 
+	unfinished bool // the founding
+
 	mail []letter
 	sent []letter // lost or not
 	lose func(letter) bool

@@ -122,7 +122,7 @@ func (e *Replicator) tickTakeover(t *track, now time.Duration) {
 // awaitsFirstRecoveries keeps a shard that is being founded without entries, until every region has recovered or was declared lost.
 // One that has not looks as if it had been emptied. After a power cut the shard is then vacant, and does not wait for folders that never were.
 func (e *Replicator) awaitsFirstRecoveries() bool {
-	return !e.state.HasEntries() && e.lanes[e.self].log.Promised < restartEpoch && slices.ContainsFunc(e.peers, func(p *peer) bool {
+	return !e.state.HasEntries() && e.env.Unfinished() && slices.ContainsFunc(e.peers, func(p *peer) bool {
 		return p.confirms && e.state.lineages[p.region].Losses == 0 && (p.heardAt == 0 || p.beacon.InDoubt)
 	})
 }

@@ -108,10 +108,12 @@ func TestTakerWritesOnlyOnceItHasAppliedItsOpening(t *testing.T) {
 	}
 }
 
+func (s *shard) Unfinished() bool { return s.unfinished }
+
 // startLate starts an empty shard, whose last cell takes some time longer to recover.
 func startLate(t *testing.T, founding bool, late time.Duration) *shard {
 	s := newShard(t)
-	s.mail = nil
+	s.mail, s.unfinished = nil, founding
 	for _, c := range s.cells {
 		c.wipe()
 	}
