@@ -74,7 +74,23 @@ func (v *vitals) exchange(p *Part, now time.Duration) {
 
 func (v *vitals) gauge(p *Part, now time.Duration) {
 	p.strain.Turned(max(now-p.dueAt, 0), now)
+	v.read(p)
+}
+
+func (v *vitals) read(p *Part) {
 	v.strains[p.number], v.waits[p.number] = p.strain.Level(), p.strain.Wait()
+}
+
+// swap has two parts exchange their gauges and readings. How late the first is by now still counts for its old gauge.
+func (v *vitals) swap(from, to *Part, now time.Duration) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if from.dueAt != 0 && now > from.dueAt {
+		v.gauge(from, now)
+	}
+	from.strain, to.strain = to.strain, from.strain
+	v.read(from)
+	v.read(to)
 }
 
 func (v *vitals) longestWait() time.Duration {

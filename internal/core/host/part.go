@@ -142,7 +142,7 @@ func (h *Host) Move(id topology.Shard, part int) {
 	s.mu.Unlock()
 	to.round.owedUntil = max(to.round.owedUntil, from.round.owedUntil)
 	if from.strain.Level() > to.strain.Level() { // which the shard may have caused
-		from.strain, to.strain = to.strain, from.strain
+		h.vitals.swap(from, to, h.cfg.Env.Now())
 	}
 	to.watch(s)
 	s.stir() // which puts it on the other lists

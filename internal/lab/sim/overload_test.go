@@ -112,3 +112,28 @@ func TestOverloadedFollowersDoNotSplitTheVote(t *testing.T) {
 		restart()
 	})
 }
+
+// That is just what an overloaded node does, as it adds reactors.
+func TestMovingAShardToAnotherReactorHidesNoStrain(t *testing.T) {
+	t.Parallel()
+	var most call.Strain
+	play(t, func(w *world) {
+		sick := w.leader(usEast)
+		for len(sick.life.reactors) == 1 {
+			w.kill(sick)()
+			w.run(second)
+		}
+		w.until("its lead", func() bool { return w.leader(usEast) == sick })
+		defer w.slow(sick, slowness{work: 40 * millisecond})()
+		strain := sick.life.host.Strain
+		for range 3000 { // it takes a second to fade
+			before := strain()
+			w.run(millisecond)
+			w.expect(int(before)-int(strain()) < int(call.MaxStrain)/4, "the strain has dropped from %d to %d", before, strain())
+			most = max(most, before)
+		}
+	})
+	if most < call.MaxStrain && !testing.Short() {
+		t.Errorf("the strain rose only to %d", most)
+	}
+}
