@@ -25,8 +25,8 @@ var installed = os.Getenv("HOMESTEAD_TEST_CLIENTS")
 // programs that send nothing but transactions.
 const tunedVariable = "HOMESTEAD_TEST_TUNED"
 
-// restartsVariable, if set, says that a standalone client's only node will be down for a while.
-const restartsVariable = "HOMESTEAD_TEST_RESTARTS"
+// withRestarts says that a standalone client's only node will be down for a while.
+const withRestarts = "HOMESTEAD_TEST_RESTARTS=1"
 
 func connectGoRedis(t *testing.T, addr string, cluster bool) redis.UniversalClient {
 	if cluster && os.Getenv(tunedVariable) != "" {
@@ -52,12 +52,11 @@ func scripts(t *testing.T, name string) map[string][]string {
 		t.Log("HOMESTEAD_TEST_CLIENTS is not set, so only the Go clients run")
 		return nil
 	}
-	t.Setenv("NODE_PATH", filepath.Join(installed, "node_modules"))
-	path := filepath.Join("testdata", name)
+	path, modules := filepath.Join("testdata", name), "NODE_PATH="+filepath.Join(installed, "node_modules")
 	return map[string][]string{
 		"redis-py":   {filepath.Join(installed, "bin", "python"), path + ".py"},
-		"ioredis":    {"node", path + ".js", "ioredis"},
-		"node-redis": {"node", path + ".js", "node-redis"},
+		"ioredis":    {"env", modules, "node", path + ".js", "ioredis"},
+		"node-redis": {"env", modules, "node", path + ".js", "node-redis"},
 	}
 }
 

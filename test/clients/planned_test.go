@@ -23,13 +23,13 @@ var (
 // Every client, in both modes, is shared by tasks that send plain writes, pipelines and watched transactions.
 // Whichever node a client uses, the steps are aimed at that one and at others.
 func TestPlannedStepsRepeatReorderAndUnguardNothing(t *testing.T) {
-	t.Setenv(restartsVariable, "1")
+	t.Parallel()
 	report := reportLast(t)
 	cluster := devtest.Start(t, dev.Options{})
 	o := operator{t, cluster, cluster.Manifest().Regions[2]}
 	must(t, cluster.Fault("spawn", o.region))
 
-	connectors := senders(t)
+	connectors := senders(t, withRestarts)
 	if installed != "" {
 		connectors["asyncio"] = scriptSender([]string{filepath.Join(installed, "bin", "python"), filepath.Join("testdata", "send_asyncio.py")})
 	}
@@ -37,7 +37,12 @@ func TestPlannedStepsRepeatReorderAndUnguardNothing(t *testing.T) {
 	for library, connect := range connectors {
 		for _, clustered := range []bool{false, true} {
 			if name := library + "-" + modeName(clustered); strings.Contains(name, *onlyNamed) {
-				all.enlist(o.region, name, func() sender { return connect(t, o.node(0).Addr, clustered) })
+				all.enlist(o.region, name, func() sender {
+					send := connect(t, o.node(0).Addr, clustered)
+					_, err := send(t.Context(), batch{Commands: [][]string{{"GET", "any"}}}) // or it would have to start up under the others' load
+					must(t, err)
+					return send
+				})
 			}
 		}
 	}

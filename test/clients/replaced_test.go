@@ -140,6 +140,7 @@ func inEveryShape(turn int, b batch) batch {
 }
 
 func TestClientsOutliveAllTheirNodes(t *testing.T) {
+	t.Parallel()
 	cluster := devtest.Start(t, dev.Options{})
 	region := cluster.Manifest().Regions[2]
 	must(t, cluster.Fault("spawn", region, region, region))
@@ -187,6 +188,7 @@ func TestClientsOutliveAllTheirNodes(t *testing.T) {
 
 // Its one node is the last to stop, and so the only one left that it knows.
 func TestRedisPyOutlivesAllItsNodes(t *testing.T) {
+	t.Parallel()
 	connect := senders(t)["redis-py"]
 	if connect == nil {
 		t.Skip("needs redis-py")

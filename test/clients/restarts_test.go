@@ -34,12 +34,12 @@ func asPlainlyWritten(turn int, b batch) batch {
 }
 
 func TestNothingRunsTwiceOrUnguardedThroughPlannedWork(t *testing.T) {
-	t.Setenv(restartsVariable, "1")
+	t.Parallel()
 	cluster := devtest.Start(t, dev.Options{})
 	region := cluster.Manifest().Regions[2]
 	must(t, cluster.Fault("spawn", region))
 	nodes, clients := cluster.Manifest().NodesIn(region), map[string]sender{}
-	for name, connect := range senders(t) {
+	for name, connect := range senders(t, withRestarts) {
 		clients[name], clients[name+"-standalone"] = connect(t, nodes[0].Addr, true), connect(t, nodes[0].Addr, false)
 	}
 	appenders, stop := startAppenders(t, region, clients, asPlainlyWritten)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -46,11 +47,11 @@ func outcomeOf(err error) string {
 	return err.Error()
 }
 
-// senders is like libraries.
-func senders(t *testing.T) map[string]func(t *testing.T, addr string, cluster bool) sender {
+// senders is like libraries. Its scripts get some more variables in their environment.
+func senders(t *testing.T, variables ...string) map[string]func(t *testing.T, addr string, cluster bool) sender {
 	all := map[string]func(*testing.T, string, bool) sender{"go-redis": goRedisSender, "rueidis": rueidisSender}
 	for name, words := range scripts(t, "send") {
-		all[name] = scriptSender(words)
+		all[name] = scriptSender(slices.Concat([]string{"env"}, variables, words))
 	}
 	return all
 }
