@@ -15,7 +15,8 @@ with cluster("--memory", "256MiB", "--shards", "1") as c:
             c.fault("kill", "us-west")
         time.sleep(5)
 
-        def keep_busy(k=c.conn("us-east")):  # as a queue's partition is
+        def keep_busy():  # as a queue's partition is
+            k = c.conn("us-east")
             with contextlib.suppress(OSError):
                 while True:
                     k("INCR", "count:{us-east/q}")
