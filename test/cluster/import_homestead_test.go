@@ -14,6 +14,9 @@ import (
 func TestAnImportFromHomesteadTakesWaitingSendsAndOnceIDs(t *testing.T) {
 	old := startWith(t, twoRegions())
 	order := []any{"HS.DO", "{ann}", "ONCE", "order", "RUN", 3, "DECRBY", "{ann}", 5, 4, "HS.SEND", "INCRBY", "{bob}", 5}
+	for range 10 { // each of which puts off the deadline of the next id
+		old.surely(usWest, "HS.ERASE", "{ann}")
+	}
 	old.surely(usWest, order...)
 	old.surely(usWest, "HS.DO", "cart:42", "ONCE", "add", "RUN", 2, "INCR", "cart:42")
 	// A failed send is listed by another, which waits for as long as the stream's name is taken.
@@ -32,6 +35,8 @@ func TestAnImportFromHomesteadTakesWaitingSendsAndOnceIDs(t *testing.T) {
 		t.Errorf("an order that is repeated after the import gives %s", got)
 	}
 	w.expectAll(usWest, "strong", 5, "{bob}")
+	w.surely(usWest, "HS.ERASE", "{ann}")
+	w.awaitText("ERASED", func() string { return fmt.Sprint(w.do(usWest, order...).Err()) })
 	w.awaitText("already used", func() string {
 		return fmt.Sprint(w.do(usWest, "HS.DO", "{42}", "ONCE", "add", "RUN", 2, "INCR", "cart:{42}").Err())
 	})

@@ -276,3 +276,27 @@ func (c *Cluster) Reach(ctx context.Context, region string) (addr string) {
 	}
 	return addr
 }
+
+// ReachesAllShards reports whether each has a replica whose node answers.
+func (c *Cluster) ReachesAllShards(ctx context.Context) bool {
+	for range 3 { // as a pause of this process can use up an attempt
+		if c.reachesAllNow(ctx) {
+			return true
+		}
+	}
+	return false
+}
+
+func (c *Cluster) reachesAllNow(ctx context.Context) bool {
+	layout := c.current()
+	answers := make([]bool, len(layout.Nodes))
+	var asking sync.WaitGroup
+	for i, n := range layout.Nodes {
+		asking.Go(func() {
+			other, err := c.askLayout(ctx, n.Addr)
+			answers[i] = err == nil && other.Same(&c.Origin)
+		})
+	}
+	asking.Wait()
+	return !slices.ContainsFunc(layout.Replicas, func(nodes []int) bool { return !slices.ContainsFunc(nodes, func(i int) bool { return answers[i] }) })
+}

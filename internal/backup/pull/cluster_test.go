@@ -67,3 +67,26 @@ func TestTheFormatIsNotThatOfAnOlderGateway(t *testing.T) {
 		t.Errorf("the format is %d", c.Format)
 	}
 }
+
+func TestOneNodeThatAnswersIsNoWayToAllShards(t *testing.T) {
+	for _, second := range [][]int{{1}, {1, 0}} {
+		dial := func(_ context.Context, _, addr string) (net.Conn, error) {
+			if addr == "walled" {
+				return nil, net.ErrClosed
+			}
+			client, server := net.Pipe()
+			go serveLayout(server, Layout{
+				Origin: archive.Origin{Founding: "f", Format: wire.Newest, Shards: 2}, Nodes: []Node{{Addr: "open"}, {Addr: "walled"}}, Replicas: [][]int{{0}, second},
+			})
+			return client, nil
+		}
+		c, err := Dial(t.Context(), redis.Options{Addr: "open", Dialer: dial, Protocol: 2, DisableIdentity: true, MaxRetries: -1, DialerRetries: 1}, 1)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if c.ReachesAllShards(t.Context()) != (len(second) == 2) {
+			t.Errorf("it is wrong about a shard on the nodes %v", second)
+		}
+		c.Close()
+	}
+}

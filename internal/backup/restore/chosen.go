@@ -59,7 +59,7 @@ func (j *job) restoreChosen(ctx context.Context, a *archive.Archive) error {
 			if j.count(func(r *Result) { r.Lost += int64(u.Lost) }); p.Fenced() {
 				j.count(func(r *Result) { r.notePartial(p) })
 			} else if u.Keys > 0 || j.hasOnlyExpired(p) {
-				if j.hasOtherSends(p) {
+				if j.hasOtherSends(p, u) {
 					return j.settle(u, errOtherSends)
 				}
 				region, _ := j.moment.Home(p)
@@ -234,7 +234,7 @@ func (s *sender) replaceInSteps(to *load.Server, u *user) error {
 // inherit finishes a user, if a whole restore that was given up has left them half written.
 func (s *sender) inherit(to *load.Server, u user) error {
 	nonce := mathrand.Uint64() | 1
-	u.replaces = true
+	u.replaces, u.Sending = true, true // as restored sends may be waiting at their fence
 	return s.writeFenced(to, &u, nonce, once(&u, s.unlessSent(&u, u.step(nonce, command.LoadInherit, nil))...))
 }
 

@@ -41,10 +41,6 @@ func eachPresent(ctx context.Context, cluster *pull.Cluster, names [][]byte, scr
 	return errors.Join(err, remove())
 }
 
-func reachable(ctx context.Context, c *pull.Cluster) bool {
-	return slices.ContainsFunc(c.AllRegions(), func(region string) bool { return c.Reach(ctx, region) != "" })
-}
-
 // onceIDPrefix begins those of a restore's own writes.
 const onceIDPrefix = "restore "
 
@@ -63,7 +59,7 @@ func (j *job) refuseEmptied(ctx context.Context, a *archive.Archive) (err error)
 	} else if note, err := j.readNoteOrRefuse(ctx); err != nil || written(note) {
 		return err
 	}
-	if reachable(ctx, j.cluster) {
+	if j.cluster.ReachesAllShards(ctx) {
 		err = j.refuseLeftovers(ctx, a)
 	} else if own {
 		err = errEmptied
@@ -120,9 +116,9 @@ func CopyOnceIDs(ctx context.Context, from redis.Options, to *load.Server, nameO
 		return fmt.Errorf("copying ONCE ids: %w", err)
 	}
 	defer source.Close()
-	loader := to.NewLoader(ctx)
+	loader, nowMillis := to.NewLoader(ctx), source.Began.Time().UnixMilli()
 	err = eachPresent(ctx, source, nil, scratch, log, func(p *archive.Partition) error {
-		u := &user{name: p.Name, Load: command.Loadable(p.Effects, nil, source.Began.Time().UnixMilli())}
+		u := &user{name: p.Name, Load: command.Loadable(p.Effects, nil, nowMillis)}
 		// A marker would erase the replies that the user already has in the cluster.
 		u.Writes = slices.DeleteFunc(u.Writes, func(w store.Write) bool { return !isOnceID(w) })
 		u.ErasedAt = math.MaxInt64
@@ -130,7 +126,7 @@ func CopyOnceIDs(ctx context.Context, from redis.Options, to *load.Server, nameO
 		for _, name := range slices.CompactFunc([][]byte{p.Name, partition.Of([]byte(nameOf(string(p.Name))))}, bytes.Equal) {
 			u.name = name
 			for i := range u.Writes {
-				u.Writes[i] = command.MoveOutcome(u.Writes[i], name)
+				u.Writes[i] = command.MoveOutcome(u.Writes[i], name, nowMillis)
 			}
 			for _, piece := range u.pieces(pieceBytes, pieceWrites) {
 				if err := loader.Do(name, u.step(0, command.LoadPut, piece.effects), nil); err != nil {
@@ -143,14 +139,14 @@ func CopyOnceIDs(ctx context.Context, from redis.Options, to *load.Server, nameO
 	return cmp.Or(loader.Flush(), err)
 }
 
-var errNoWay = errors.New("none of the source's nodes can be reached directly")
+var errNoWay = errors.New("some shard of the source has no node that can be reached directly")
 
 func dialForIDs(ctx context.Context, from redis.Options, to *load.Server) (*pull.Cluster, error) {
 	if err := do(ctx, to, idleStep([]byte(NoteKey), nil)...).Err(); err != nil {
 		return nil, err
 	}
 	source, err := pull.Dial(ctx, from, captureRate)
-	if err == nil && !reachable(ctx, source) {
+	if err == nil && !source.ReachesAllShards(ctx) {
 		source.Close()
 		return nil, cmp.Or(ctx.Err(), errNoWay)
 	}

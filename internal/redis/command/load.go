@@ -39,6 +39,8 @@ const (
 	LoadInherit = "inherit"
 	// LoadCounter fails if the partition has made or run a send since a Load had its Counter.
 	LoadCounter = "counter"
+	// LoadCounterIfAny is LoadCounter, but passes a partition that has had no send in this cluster.
+	LoadCounterIfAny = "counter-if-any"
 )
 
 // The codes of its errors.
@@ -95,8 +97,8 @@ func load(r *Runner, args [][]byte) error {
 		return r.loadExpect(nonce)
 	case is(step, LoadInherit):
 		return r.loadInherit(nonce)
-	case is(step, LoadCounter):
-		return r.loadCounter(data)
+	case is(step, LoadCounter), is(step, LoadCounterIfAny):
+		return r.loadCounter(data, is(step, LoadCounter))
 	case is(step, LoadUnfence):
 		r.report.Fence = 0
 		return r.ok()
@@ -210,6 +212,8 @@ type Load struct {
 	ErasedAt   int64
 	// Counter is that of the partition's sends, as it is stored.
 	Counter []byte
+	// Sending says that some of them were on their way.
+	Sending bool
 }
 
 // Loadable picks what HS.LOAD takes of a partition's effects. Each key comes right after its members, so it is never
@@ -222,6 +226,8 @@ func Loadable(effects, pattern []byte, nowMillis int64) (l Load) {
 	for w := range store.Writes(effects) {
 		if w.Space == store.Members && bytes.HasPrefix(w.Key, []byte(counterPrefix)) {
 			l.Counter = w.Value
+		} else if w.Space == store.Members && bytes.HasPrefix(w.Key, []byte(outboxPrefix)) {
+			l.Sending = true
 		}
 		if _, at, tombstone := Erasure(w.Slot, w.Space, w.Key, w.Value); tombstone {
 			l.Writes, l.ErasedAt = append(l.Writes, w), at
@@ -272,8 +278,13 @@ func redactOutcomes(writes []store.Write) {
 	}
 }
 
-// MoveOutcome returns the put of a ONCE id as another partition would have it.
-func MoveOutcome(w store.Write, name []byte) store.Write {
+// MoveOutcome returns the put of a ONCE id as another partition would have it. A deadline that erasures
+// have put off comes back, or the next erasure there would not reach it.
+func MoveOutcome(w store.Write, name []byte, nowMillis int64) store.Write {
+	if outcome, ok := once.Parse(w.Value); ok && outcome.Deadline > once.Deadline(0, nowMillis) {
+		outcome.Deadline = once.Deadline(0, nowMillis)
+		w.Value = outcome.Append(nil)
+	}
 	_, id := cutField(w.Key)
 	w.Slot, w.Key = partition.Slot(name), appendOutcomeKey(nil, name, id)
 	return w

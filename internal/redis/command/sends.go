@@ -323,8 +323,8 @@ func DigestOfSends(effects []byte) (digest uint64) {
 	return digest
 }
 
-func (r *Runner) loadCounter(counter []byte) error {
-	if stored, _ := r.load(store.Members, r.ownKey(counterPrefix)); !bytes.Equal(stored, counter) {
+func (r *Runner) loadCounter(counter []byte, required bool) error {
+	if stored, found := r.load(store.Members, r.ownKey(counterPrefix)); (found || required) && !bytes.Equal(stored, counter) {
 		return errLoadSends
 	}
 	return r.ok()

@@ -96,6 +96,21 @@ func TestASendUnderWayRevivesNoErasedReceiver(t *testing.T) {
 	errors.check("xlen "+event.ErrorsKey, ":1")
 }
 
+func TestAUserWhoseSendsHaveArrivedMayBeNewToACluster(t *testing.T) {
+	old, fresh := newHome(t), newHome(t)
+	old.expect(program(Atomic, "hs.send incr {q}; hs.send incr {q}"), "*2 …")
+	sending := Loadable(old.contents(), nil, 0).Sending
+	old.write(parcel(event.Settle, 0, old.outbox()))
+	l := Loadable(old.contents(), nil, 0)
+	passes := func(step string) bool { return fresh.words("HS.LOAD", "{p}", "0", "0", step, l.Counter) == "+OK\r\n" }
+	if !sending || l.Sending || passes(LoadCounter) || !passes(LoadCounterIfAny) {
+		t.Error("a send on its way is not told from one that has arrived, or a missing counter from another")
+	}
+	if fresh.expect(program(Atomic, "hs.send incr {q}"), "*1 +OK"); passes(LoadCounterIfAny) {
+		t.Error("a later send passes")
+	}
+}
+
 func TestPurgesThatCrossFailNoSend(t *testing.T) {
 	h := newHome(t)
 	name, words := purgeStep(0, h.env.NowMillis, math.MaxInt64)
