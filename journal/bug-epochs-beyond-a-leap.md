@@ -19,4 +19,4 @@
 
 **What is left.** Earlier releases would show the high bits in `HS.HOME`, so a leap is as before until an upgrade is finished.
 
-**Tests.** `TestEpochsFarAheadThatWereForgottenOutrankNobody` fails without the fix. `TestEpochsFarAheadThatWereGivenUpOutrankNobody` has the cases with an order.
+**Tests.** `TestEpochsFarAheadThatWereForgottenOutrankNobody` fails without the fix. `TestEpochsFarAheadThatWereGivenUpOutrankNobody` has the cases with an order. `upgrade/first_high_leap_breaks_nothing.py` takes a token, a feed and a backup of v0.7.0 through the first such leap.
