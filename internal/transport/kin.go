@@ -34,6 +34,10 @@ var errUnchecked = errors.New("this process's topology.toml lacks that address, 
 // A landmark is the hash of a node's id and address.
 type landmark uint64
 
+func landmarkOf(id topology.NodeID, address string) landmark {
+	return landmark(xxhash.Sum64String(fmt.Sprint(id, " ", address)))
+}
+
 // landmarks are those of a process's file, and then those of the nodes that have taken its calls elsewhere.
 // So a gateway may outlive all the nodes in its file.
 type landmarks struct {
@@ -53,7 +57,7 @@ func (l *landmarks) init(filed map[topology.NodeID]string) {
 func (l *landmarks) add(id topology.NodeID, address string) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if m := landmark(xxhash.Sum64String(fmt.Sprint(id, " ", address))); address != "" && !slices.Contains(l.all, m) {
+	if m := landmarkOf(id, address); address != "" && !slices.Contains(l.all, m) {
 		l.all = append(l.all, m)
 	}
 }
@@ -74,6 +78,10 @@ func (t *Transport) showKinship(h *hello, address string) {
 	h.Landmarks, h.Settings = own[max(0, len(own)-maxLandmarks):], t.allSettings()
 	if t.founding() == 0 { // it has yet to ask for one
 		h.Settings = append(slices.Clip(t.options.Settings), t.options.Kinship)
+	}
+	// A node that has taken this process's calls there is of its cluster, and may be the first to get a new token key.
+	if t.founding() != 0 && slices.Contains(own, landmarkOf(h.To, address)) {
+		h.Settings = slices.DeleteFunc(h.Settings, func(s Setting) bool { return s == t.options.Kinship })
 	}
 	// An earlier release makes no check. It is called only as a node that was added after the file was written,
 	// and only by a cluster that runs such a release too, whose nodes would call it anyway.

@@ -62,6 +62,23 @@ func TestAProcessFollowsItsClusterUntilNoAddressOfItsFileIsLeft(t *testing.T) {
 	}
 }
 
+func TestAnAddedNodeIsStillCalledOnceItHasANewTokenKey(t *testing.T) {
+	with := func(key string) func(*Options) {
+		return func(o *Options) {
+			o.Filed, o.Kinship, o.Founding = file{1: "old:1"}, Setting{"the token key", key}, func() uint64 { return 1 }
+		}
+	}
+	n := &testNetwork{t: t}
+	gateway, added := n.start(FirstGatewayID, with("old")), n.claim(2, 20, with("new"))
+	if gateway.call(2, added.address()) == nil {
+		t.Error("a first call is taken")
+	}
+	gateway.landmarks.add(2, added.address()) // as a call did while their keys were the same
+	if err := gateway.call(2, added.address()); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestAFileOfAnySizeFitsInAHello(t *testing.T) {
 	n, large := &testNetwork{t: t}, file{}
 	for id := range topology.NodeID(4 * maxLandmarks) {

@@ -226,7 +226,7 @@ func (t *Transport) Send(to topology.NodeID, class Class, frame []byte) {
 // nothing is kept for a gateway.
 func (t *Transport) Reads(peer topology.NodeID, class Class) wire.Version {
 	if ch := t.channel(channelKey{peer, class}); ch != nil {
-		return wire.Version(ch.reads.Load())
+		return max(wire.Version(ch.reads.Load()), t.needs(peer)) // as it may have been upgraded since
 	}
 	return wire.Newest
 }

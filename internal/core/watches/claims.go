@@ -97,14 +97,15 @@ func (c *candidates) meet(claim Claim, now time.Duration) (met bool) {
 // replaces reports whether a connection of some age may have been opened in place of one that was lost some time ago.
 func replaces(age, lostFor time.Duration) bool { return (lostFor - age).Abs() < RefusalTime }
 
-func (c *candidates) doubt(claim Claim, now time.Duration) bool {
+func (c *candidates) doubt(claim Claim, now time.Duration) (doubted bool) {
 	var all []*suspicion
 	for _, w := range c.open {
 		if claim.mayFollow(w.first) && w.quiet >= claim.Age {
-			all = append(all, w.raise(w.quiet, now))
+			s := w.raise(w.quiet, now)
+			all, doubted = append(all, s), doubted || claim.Opening && claim.Age > now-s.since-RefusalTime
 		}
 	}
-	return refuses(all, claim, now)
+	return refuses(all, claim, now) || doubted
 }
 
 // refuses reports whether any of some suspicions stands in a transaction's way.

@@ -9,8 +9,8 @@ import (
 // next one only afterwards. So an open WATCH is in doubt for a connection that was opened since it was last heard from.
 // Such a connection's transaction waits for the WATCH to be heard from or to end, and is refused if it does neither.
 
-// DoubtTime is how long that wait lasts.
-const DoubtTime = time.Second
+// DoubtTime is how long that wait lasts. It leaves the request the time to start.
+const DoubtTime = 750 * time.Millisecond
 
 // A doubt is a suspicion that ends when the WATCH is heard from.
 type doubt struct{ suspicion }
@@ -50,6 +50,18 @@ func (l *Ledger) hearGateway(list List, now time.Duration) {
 		}
 	}
 	l.gateways[list.Run] = g
+}
+
+// heardWithin reports whether any open WATCH has been heard from so lately.
+func (l *Ledger) heardWithin(span time.Duration) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, w := range l.open {
+		if w.Quiet() < span {
+			return true
+		}
+	}
+	return false
 }
 
 func (l *Ledger) sweepGateways(now time.Duration) {

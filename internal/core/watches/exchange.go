@@ -1,6 +1,7 @@
 package watches
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -111,7 +112,7 @@ type Report struct {
 
 // Forgot reports whether a connection of some age may stand in for one whose WATCH the whole region has forgotten.
 func (r *Report) Forgot(age time.Duration) bool {
-	return r.Restarted != 0 && replaces(age, r.Restarted)
+	return r.Restarted != 0 && age > r.Restarted-RefusalTime
 }
 
 // Suspect reports whether a survey has found a key worth a claim.
@@ -131,7 +132,7 @@ type Env interface {
 const (
 	askInterval = 100 * time.Millisecond
 	// missedAsks make a node silent, though others may hear it. They are counted, so that a pause blames nobody.
-	missedAsks    = 10
+	missedAsks    = 8
 	sweepInterval = time.Second
 	// doubtInterval is how often a claim in doubt is made again.
 	doubtInterval = 25 * time.Millisecond
@@ -147,7 +148,8 @@ type Exchange struct {
 	Up    func(topology.NodeID) bool
 	// Gateway says that this process is one.
 	Gateway bool
-	// Forgetful says that the node may have known of a WATCH before it started, which was at StartedAt.
+	// Forgetful says that the node may have known of a WATCH before it started, which was at StartedAt. That ends once it
+	// has met one that is not, as the region has then never been without a node.
 	Forgetful bool
 	StartedAt time.Duration
 
@@ -161,6 +163,9 @@ type Exchange struct {
 	silent  []topology.NodeID
 	sweepAt time.Duration
 	left    bool
+	// gateways has when each last asked. A gateway told its own list at toldAt, and looks for news of it at retellAt.
+	gateways         map[topology.NodeID]time.Duration
+	toldAt, retellAt time.Duration
 }
 
 type waiter struct {
@@ -205,6 +210,15 @@ func (e *Exchange) Tick() {
 	if now := e.Env.Now(); now >= e.sweepAt {
 		e.sweepAt = now + sweepInterval
 		e.Ledger.sweep(now)
+		maps.DeleteFunc(e.gateways, func(_ topology.NodeID, at time.Duration) bool { return now-at >= Memory })
+		if e.Forgetful && now-e.StartedAt < RefusalTime {
+			e.Ask(Request{}, func(Report) {})
+		}
+	}
+	if now := e.Env.Now(); e.Gateway && now >= e.retellAt {
+		if e.retellAt = now + askInterval; e.Ledger.heardWithin(now - e.toldAt) {
+			e.Ask(Request{}, func(Report) {})
+		}
 	}
 	if now := e.Env.Now(); now >= e.doubtAt {
 		e.waiting, e.doubted, e.doubtAt = append(e.waiting, e.doubted...), nil, now+doubtInterval
@@ -220,7 +234,10 @@ func (e *Exchange) Receive(from topology.NodeID, message wire.Value) {
 	switch m := message.(type) {
 	case *Question:
 		if m.Gateway {
-			l.hearGateway(m.List, now)
+			if l.hearGateway(m.List, now); e.gateways == nil {
+				e.gateways = make(map[topology.NodeID]time.Duration)
+			}
+			e.gateways[from] = now
 		} else if l.hear(from, m.List); m.Last {
 			e.silent = append(e.silent, from)
 		}
@@ -228,6 +245,7 @@ func (e *Exchange) Receive(from topology.NodeID, message wire.Value) {
 			e.Env.Send(from, e.answer(m, true))
 		}
 	case *Answer:
+		e.Forgetful = e.Forgetful && (m.Restarted != 0 || m.AskersRun != l.run)
 		if r := e.round; r != nil && m.AskersRun == l.run && m.Serial == r.question.Serial {
 			l.loseUnless(from, m.Run)
 			r.awaited, r.restarts = slices.DeleteFunc(r.awaited, isSender), append(r.restarts, m.Restarted)
@@ -277,6 +295,11 @@ func (e *Exchange) begin() {
 	r := &round{waiters: e.waiting[:n:n], awaited: e.Peers()}
 	r.question = r.ask(Question{List: e.Ledger.list(e.Env.Now()), Last: e.left, Gateway: e.Gateway})
 	e.round, e.waiting = r, slices.Clone(e.waiting[n:])
+	if e.toldAt = e.Env.Now(); e.left {
+		for _, id := range slices.Sorted(maps.Keys(e.gateways)) {
+			e.Env.Send(id, &Question{List: List{Run: r.question.Run, Serial: r.question.Serial}, Last: true})
+		}
+	}
 }
 
 // ask adds the round's requests to a question.

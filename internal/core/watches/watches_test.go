@@ -257,3 +257,51 @@ func TestANodeIsAloneOnlyIfNoOtherAnswers(t *testing.T) {
 		t.Error("a node that is still taken for down gets no time to answer")
 	}
 }
+
+// withGateway makes the last process one.
+func (r *region) withGateway() *node {
+	for _, n := range r.nodes[:2] {
+		n.Peers = func() []topology.NodeID { return []topology.NodeID{1 - n.id} }
+	}
+	r.nodes[2].Gateway = true
+	return r.nodes[2]
+}
+
+func TestAGatewaysWatchIsInDoubtOnlyOnceItIsSilent(t *testing.T) {
+	r := newRegion(1)
+	gateway := r.withGateway()
+	gateway.Ledger.Open(Watch{Key: 7, Quiet: func() time.Duration { return 0 }})
+	if r.run(time.Second); r.nodes[0].ask(Request{Claim: 7, Age: r.since(r.now)}).Met {
+		t.Error("a busy one has a transaction refused")
+	}
+	gateway.still = true
+	r.run(time.Second)
+	next := Request{Claim: 7, Age: r.since(r.now), Opening: true}
+	r.nodes[0].ask(next)
+	if r.run(2 * RefusalTime); !r.nodes[0].ask(next).Met {
+		t.Error("another connection's transaction has used up the doubt")
+	}
+}
+
+func TestNoGatewayWaitsForANodeThatHasStopped(t *testing.T) {
+	r := newRegion(1)
+	gateway := r.withGateway()
+	gateway.ask(Request{})
+	fates["its node stops"](r.nodes[0], 0)
+	began := r.now
+	if gateway.ask(Request{}); r.now-began > 2*askInterval {
+		t.Errorf("it waited %v", r.now-began)
+	}
+}
+
+func TestARollingRestartIsNoWholeOne(t *testing.T) {
+	r := newRegion(1)
+	for id := range topology.NodeID(len(r.nodes)) {
+		r.start(id)
+		r.nodes[id].Forgetful, r.nodes[id].StartedAt = true, r.now
+		r.run(askInterval)
+	}
+	if r.nodes[0].ask(Request{}).Forgot(0) {
+		t.Error("first transactions are refused")
+	}
+}

@@ -10,6 +10,7 @@ import (
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/core/watches"
+	"github.com/homestead-db/homestead/internal/lab/knownbug"
 	"github.com/homestead-db/homestead/internal/sys/poll"
 )
 
@@ -232,4 +233,19 @@ func TestASecondWatchHidesNoLostOne(t *testing.T) {
 	eventually(t, "it has ended", func() bool { return len(nodes[0].connections()) == 0 })
 	nodes[1].dialNamed("ioredis").play("WATCH {b}2 -> OK\n" + setB + " -> -TRYAGAIN: …earlier WATCH…\nWATCH b -> OK\nWATCH {b}2 -> OK\n" + setBRuns)
 	nodes[1].dialNamed("ioredis").play("WATCH b {b}2 -> OK\n" + setB + " -> -TRYAGAIN: …earlier WATCH…")
+}
+
+// The node sees the same as if a second thread had a transaction that needs no WATCH.
+func TestATransactionIsRefusedOnAnOlderConnectionOfAPool(t *testing.T) {
+	node := startWatchRegion(t)[0]
+	p := node.dialNamed("redis-py")
+	node.dialNamed("redis-py").play("WATCH b -> OK")
+	p.send("MULTI", "SET b 1", "EXEC")
+	p.expect("OK", "QUEUED")
+	reply := p.receive().String()
+	knownbug.Expect(t, "a-watch-was-lost-unnoticed", func(t testing.TB) {
+		if reply == "[OK]" {
+			t.Error("it ran")
+		}
+	})
 }
