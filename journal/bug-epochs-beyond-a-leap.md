@@ -17,6 +17,6 @@
 
 **Cost.** Three more bytes for each epoch in a message or record. Logs and `HS.ADMIN STATUS` show the whole epoch.
 
-**What is left.** Earlier releases would show the high bits in `HS.HOME`, so a leap is as before until an upgrade is finished.
+**What is left.** Earlier releases would show the high bits in `HS.HOME`, so a leap is as before until an upgrade is finished. `TestEpochsFarAheadOutrankNobodyWhileAnUpgradeIsUnfinished` is expected to fail.
 
 **Tests.** `TestEpochsFarAheadThatWereForgottenOutrankNobody` fails without the fix. `TestEpochsFarAheadThatWereGivenUpOutrankNobody` has the cases with an order. `upgrade/first_high_leap_breaks_nothing.py` takes a token, a feed and a backup of v0.7.0 through the first such leap.

@@ -65,18 +65,32 @@ func TestEpochsFarAheadThatWereForgottenOutrankNobody(t *testing.T) {
 	t.Parallel()
 	l := referenceLayout()
 	l.regions = 3
-	playOn(t, l, scriptSeeds, func(w *world) {
-		user, pair := w.homed(usWest, "user"), slices.Concat(w.nodesIn(usEast), w.nodesIn(euWest))
-		before, heal := w.backUp(), w.isolate(usWest, bothWays)
-		skipAttempts(pair)
-		w.until("the takeover", func() bool { return w.leader(usEast).cells()[0].Lanes().Logs[usWest].Last().Epoch > manyAttempts })
-		w.run(15 * millisecond)
-		during := w.backUp()
-		all(w.reboot(pair...), before(pair...), heal)()
-		w.expectNext(usWest, user, 0)
-		all(w.reboot(pair...), during(pair...))()
-		w.expectNext(usEast, user, 1)
+	playOn(t, l, scriptSeeds, forgetManyAttempts)
+}
+
+func TestEpochsFarAheadOutrankNobodyWhileAnUpgradeIsUnfinished(t *testing.T) {
+	t.Parallel()
+	l := referenceLayout()
+	l.regions = 3
+	w := newWorld(newRandom(0), l, flaggedTrace())
+	w.outdated = 6
+	w.playBug(t, "epochs-beyond-a-leap", "a cell serves without entries that it once applied", func(w *world) {
+		w.watch.stopped = false
+		forgetManyAttempts(w)
 	})
+}
+
+func forgetManyAttempts(w *world) {
+	user, pair := w.homed(usWest, "user"), slices.Concat(w.nodesIn(usEast), w.nodesIn(euWest))
+	before, heal := w.backUp(), w.isolate(usWest, bothWays)
+	skipAttempts(pair)
+	w.until("the takeover", func() bool { return w.leader(usEast).cells()[0].Lanes().Logs[usWest].Last().Epoch > manyAttempts })
+	w.run(15 * millisecond)
+	during := w.backUp()
+	all(w.reboot(pair...), before(pair...), heal)()
+	w.expectNext(usWest, user, 0)
+	all(w.reboot(pair...), during(pair...))()
+	w.expectNext(usEast, user, 1)
 }
 
 // The whole cluster moves on an order, and later boots on the machines that it has left.
