@@ -17,6 +17,8 @@ Two things now prevent that.
 
 A cell in doubt that has missed an order now stops if its log is higher than a serving cell's final entry, and lacks it. If its folders were declared lost, it gives way instead.
 
+It knew of a missed order only by that order's later date. Seed 6027 of `TestAnyOldFoldersReturn` set all clocks back between two orders, and the returning region stopped the others. In a shard that has had any order, a recovery that the cell has missed now counts too: `TestOnlyTheRegionThatReturnsStopsThoughTheClocksHaveGoneBack`.
+
 ## Cost
 
 None in speed or format.

@@ -52,7 +52,12 @@ func (e *Replicator) YieldTo(region topology.Region) {
 // wasGivenUp reports whether the cell is recovering from a log that outranks what another has made final, and yet
 // lacks that. If it has also missed an order that gave up data, then its own is that data, whatever its epochs are.
 func (e *Replicator) wasGivenUp(t *track, p *peer, final Point) bool {
-	return e.state.rollback < e.rollback && e.InDoubt() && !p.beacon.InDoubt && final.Before(t.log.Last()) && !t.log.Holds(final)
+	return e.missedOrder() && e.InDoubt() && !p.beacon.InDoubt && final.Before(t.log.Last()) && !t.log.Holds(final)
+}
+
+// missedOrder reports whether the cell may have. An order's date is no later than the last one's if clocks have gone back.
+func (e *Replicator) missedOrder() bool {
+	return e.state.rollback < e.rollback || e.rollback != 0 && e.missedRecovery
 }
 
 // mayPredateOrder reports whether word of this cell's loss may come from folders that an order has given up, as its sender

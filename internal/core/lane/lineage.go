@@ -105,6 +105,9 @@ func (e *Replicator) Admits(from topology.Region, l Lineages, message wire.Value
 	known := e.state.lineages[from]
 	if l.From.covers(known) {
 		e.declared = max(e.declared, l.To.Declared)
+		if last := l.To.RecoveryGeneration; e.state.lineages[e.self].RecoveryGeneration < last && last < e.env.Generation() {
+			e.missedRecovery = true
+		}
 	}
 	if l.From.Losses >= known.Losses && !e.lineage().covers(l.To) {
 		if !e.mayPredateOrder(l, message) {

@@ -115,6 +115,8 @@ type Replicator struct {
 	endorsers   topology.RegionSet
 	superseded  bool       // it has proposed the record that says so
 	declared    Generation // the cell's own Lineage.Declared, as other cells have it
+	// missedRecovery says that another cell knows of one of this cell that its log lacks.
+	missedRecovery bool
 	// These are the latest that it has heard of, and has proposed: see rollback.go.
 	rollback, proposedRollback Date
 

@@ -445,11 +445,23 @@ func TestARegionFromBeforeStartEmptyEmptiesNoOther(t *testing.T) {
 // Either history may have drawn the higher epochs.
 func TestAfterASecondStartEmptyOnlyTheRegionThatReturnsStops(t *testing.T) {
 	t.Parallel()
+	returnAfterASecondStartEmpty(t, 0)
+}
+
+func TestOnlyTheRegionThatReturnsStopsThoughTheClocksHaveGoneBack(t *testing.T) {
+	t.Parallel()
+	returnAfterASecondStartEmpty(t, -10*time.Minute)
+}
+
+func returnAfterASecondStartEmpty(t *testing.T, skew time.Duration) {
 	l := referenceLayout()
 	l.regions = 3
 	for seed := range uint64(6) {
 		playPastSeed(t, l, seed, func(s *past) {
 			s.giveUp((*process).emptied)
+			for _, p := range s.processes {
+				p.skew = skew
+			}
 			old, far := s.giveUp((*process).emptied), s.nodesIn(euWest)
 			s.settle()
 			s.watch.rivalry, s.receipts = true, nil
