@@ -3,10 +3,12 @@ package sim
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/lab/history"
+	"github.com/homestead-db/homestead/internal/lab/knownbug"
 )
 
 const manyAttempts = 10_000 * topology.MaxRegions
@@ -74,9 +76,18 @@ func TestEpochsFarAheadOutrankNobodyWhileAnUpgradeIsUnfinished(t *testing.T) {
 	l.regions = 3
 	w := newWorld(newRandom(0), l, flaggedTrace())
 	w.outdated = 6
-	w.playBug(t, "epochs-beyond-a-leap", "a cell serves without entries that it once applied", func(w *world) {
-		w.watch.stopped = false
+	err := w.attempt(func() { // not playBug, which stops the checks of invariants
+		w.await(recoveryTime, w.unsettled)
+		w.run(1500 * millisecond)
 		forgetManyAttempts(w)
+	})
+	if err != nil && !strings.Contains(err.Error(), "serves without entries that it once applied") {
+		t.Fatal(err)
+	}
+	knownbug.Expect(t, "epochs-beyond-a-leap", func(t testing.TB) {
+		if err != nil {
+			t.Fatal(err)
+		}
 	})
 }
 
