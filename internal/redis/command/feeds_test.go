@@ -589,6 +589,7 @@ func TestAGroupThatWasLostWithItsFeedResumesWithAGap(t *testing.T) {
 		}
 		s := h.stream
 		s.check("xgroup create feed:{f:0} g 0 mkstream resume", "-NOGROUP …")
+		s.check("xgroup create feed:{f:0} g 0 mkstream resume entriesread 0", "-NOGROUP …")
 		s.check("exists feed:{f:0}", ":0")
 		h.onStream(event.Open, nil)
 		h.cursor = event.Cursor{}

@@ -89,7 +89,7 @@ func xgroup(r *Runner, args [][]byte) error {
 			s.store(s.attend(g, args[4]).row())
 		}
 		return r.boolean(isNew)
-	case len(args) > 8 || sub == "setid" && len(args) > 7:
+	case len(args) > 9 || len(args) == 9 && !options.resume || sub == "setid" && len(args) > 7:
 		return r.errSubcommandSyntax(args)
 	default:
 		return s.placeGroup(g, args, sub == "create", options)
