@@ -4,6 +4,7 @@ import (
 	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/core/clock"
 	"github.com/homestead-db/homestead/internal/core/founding"
+	"github.com/homestead-db/homestead/internal/core/group"
 	"github.com/homestead-db/homestead/internal/core/lane"
 	"github.com/homestead-db/homestead/internal/core/outbox"
 	"github.com/homestead-db/homestead/internal/redis/event"
@@ -27,3 +28,8 @@ func (r relayed) Owns(id lane.ID) bool {
 
 func (s *sequencing) Feeds() (*event.Catalog, bool) { return s.relay.Feeds(s.lane) }
 func (s *sequencing) NewestFeed() event.FeedID      { return s.relay.NewestFeed() }
+
+func (s *sequencing) FeedsLag(bulk bool) bool {
+	first, segments := s.relay.Allowance(bulk)
+	return segments > 0 && s.Cell.log.Spans(group.Index(first), segments)
+}

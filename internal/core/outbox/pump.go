@@ -1,6 +1,7 @@
 package outbox
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -16,7 +17,7 @@ const (
 	idleInterval     = 5 * time.Second
 	// Other replicas step in after one to two standbyTimes without progress.
 	standbyTime = 3 * time.Second
-	// gapTime without any replica that can read on shows that the changes are lost.
+	// After gapTime without any replica that can read on, the changes are lost if every one says that it cannot.
 	gapTime = 30 * time.Second
 
 	readBytes    = 256 << 10
@@ -38,8 +39,8 @@ type pump struct {
 	outlets []*outlet
 	byKey   map[event.Stream]*outlet
 
-	// saved is what has been stored, and urgent says that some change has been read since.
-	saved           stream.Cursor
+	// saved is what has been stored, offered what may have been, and urgent says that some change has been read since.
+	saved, offered  stream.Cursor
 	saving, urgent  bool
 	savedAt, keptAt time.Duration
 
@@ -75,6 +76,12 @@ func newFollower(start stream.Cursor, now time.Duration) *follower {
 func (p *pump) idle() bool {
 	f := p.front
 	return f.bytes == 0 && len(p.rear) == 0 && p.retelling == nil && (f.gapped || !f.more && f.cursor.Covers(p.changed))
+}
+
+// standsIn reports whether a pump that is not on duty has more to deliver, and none other has got further.
+func (p *pump) standsIn() bool {
+	f, stored := p.front, stream.Cursor(p.progress.Cursor)
+	return !p.onDuty && (f.more || f.reading || f.bytes > 0) && p.offered.Covers(stored.Positions())
 }
 
 func (p *pump) tick(now time.Duration, onDuty bool) {
@@ -149,7 +156,7 @@ func (p *pump) save(now time.Duration) {
 	if p.noteStragglers(news); len(news.Stragglers) == 0 && (safe == p.saved || !stored.Raise(&news.Cursor)) {
 		return
 	}
-	p.saving, p.savedAt, p.urgent = true, now, safe != p.front.cursor
+	p.saving, p.savedAt, p.urgent, p.offered = true, now, safe != p.front.cursor, safe
 	p.advance(news, func(err error) {
 		if p.saving = false; err == nil {
 			p.saved = safe
@@ -159,7 +166,7 @@ func (p *pump) save(now time.Duration) {
 	})
 }
 
-// offerLog keeps other replicas from declaring a gap, while progress stands still and this one could read on.
+// offerLog tells the other replicas whether this one could read on, while progress stands still.
 func (p *pump) offerLog(now time.Duration) {
 	if now-p.behindSince <= standbyTime+idleInterval || now-p.keptAt <= standbyTime {
 		return
@@ -167,7 +174,9 @@ func (p *pump) offerLog(now time.Duration) {
 	p.keptAt = now
 	server, cursor := p.replica.Stream(), p.unread()
 	server.Serve(&stream.Request{Op: stream.Read, Cursor: cursor}, func(read *stream.Response) {
-		if !isGap(read) {
+		if isGap(read) {
+			server.SayLacking()
+		} else {
 			hold := stream.Hold{Reader: reader, After: cursor.Positions(), For: gapTime / 2}
 			server.Serve(&stream.Request{Op: stream.Keep, Hold: hold}, func(*stream.Response) {})
 		}
@@ -187,6 +196,11 @@ func (p *pump) tickGap(f *follower, now time.Duration, onDuty bool) {
 	case slices.ContainsFunc(p.replica.Stream().Holds(), func(h stream.Held) bool { return h.Reader == reader }):
 		f.ableAt = now
 	case onDuty && now-max(f.ableAt, p.behindSince) > gapTime:
-		p.declareGap(f)
+		if silent := p.replica.Stream().NotLacking(); silent != 0 {
+			node, _ := p.env.Lookup(silent)
+			f.trouble = fmt.Errorf("its changes may be left only on %s, which does not answer", node.Name)
+		} else {
+			p.declareGap(f)
+		}
 	}
 }

@@ -39,6 +39,7 @@ type Env interface {
 	Random() uint64
 	Background(work, done func())
 	Call(c *call.Call, done func())
+	Lookup(topology.NodeID) (_ topology.Node, found bool)
 }
 
 // A Replica is the one that a relay belongs to.
@@ -66,7 +67,8 @@ type Relay struct {
 	replica Replica
 	logger  *slog.Logger
 	// heldBytes of sends may be in memory, a quarter of that for one shard, and an eighth as much of changes for each follower.
-	heldBytes int
+	heldBytes    int
+	keptSegments uint32
 
 	*knowledge
 	// horizon is the latest date of any entry that has been applied. A restore to then or later has them all.
@@ -323,7 +325,25 @@ func (r *Relay) mustPump(onDuty bool, now time.Duration) bool {
 	} else if start.Covers(r.changed) {
 		patience += idleInterval
 	}
-	return onDuty || now-r.behindSince > patience
+	return onDuty || now-r.behindSince > patience || r.pump != nil && r.pump.standsIn()
+}
+
+// SetLogBudget says how many segments the node keeps at most.
+func (r *Relay) SetLogBudget(segments uint32) { r.keptSegments = segments }
+
+// Allowance returns the first source that feeds need, and how many segments may follow it before further changes must
+// wait. A bulk load waits sooner. It is zero for no limit, as waiting does nothing for a feed that stands still.
+func (r *Relay) Allowance(bulk bool) (first lane.Source, segments uint32) {
+	const stillTime = 2 * (standbyTime + progressInterval)
+	start := r.Start()
+	first, found := r.replica.Lanes().SourceAfter(start.Positions())
+	switch {
+	case !r.known || !found || start.Covers(r.changed) || r.env.Now()-r.behindSince > stillTime:
+		return 0, 0
+	case bulk:
+		return first, r.keptSegments / 2
+	}
+	return first, r.keptSegments * 3 / 4
 }
 
 // Idle reports whether the relay can do with the ticks of a shard at rest.

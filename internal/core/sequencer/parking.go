@@ -262,6 +262,7 @@ var delays = [...]string{
 	needsLease:     "the partition's home has lost touch with the other regions",
 	needsDate:      "the node cannot tell the time, as it hears no other whose clock agrees with its own",
 	needsFeeds:     "the partition's home has yet to read its list of feeds",
+	needsRelay:     "overloaded: the shard's feeds are far behind, and its log has no room for more changes",
 	needsLinks:     "overloaded: the links are busy with other large writes or replies, or could not be measured",
 }
 

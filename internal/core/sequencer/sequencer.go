@@ -91,6 +91,8 @@ type Env interface {
 	Feeds() (_ *event.Catalog, known bool)
 	// NewestFeed returns the last in the latest catalog of any of the shard's lanes, or zero.
 	NewestFeed() event.FeedID
+	// FeedsLag reports whether the log has no room for more changes until the feeds have caught up a little.
+	FeedsLag(bulk bool) bool
 	// Fail stops the node, and does not return.
 	Fail(err error)
 }

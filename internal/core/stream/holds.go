@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/homestead-db/homestead/internal/base/membership"
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/lane"
 )
@@ -47,6 +48,9 @@ func (s *Server) keep(h *Hold) *Response {
 }
 
 func (s *Server) note(via topology.NodeID, h *Hold) (noted bool) {
+	if h.Reader == lacking {
+		s.lackingUntil[via] = s.env.Now() + silentTime
+	}
 	s.holds = slices.DeleteFunc(s.holds, func(old hold) bool { return old.Reader == h.Reader })
 	for i := 0; i < len(s.holds) && len(s.holds) == maxHolds && h.For > 0; i++ { // from the oldest
 		if old := &s.holds[i]; old.Reader != ScheduledReader && s.env.Now()-old.at >= silentTime {
@@ -59,6 +63,26 @@ func (s *Server) note(via topology.NodeID, h *Hold) (noted bool) {
 		s.holds = append(s.holds, hold{*h, via, s.env.Now()})
 	}
 	return true
+}
+
+// lacking is the Reader of a Hold for no time, by which a replica says that its log lacks what the feeds need next.
+// To v0.7.0 that only ends a hold which it does not have.
+const lacking = "feeds: gap"
+
+// SayLacking tells the other replicas so.
+func (s *Server) SayLacking() { s.keep(&Hold{Reader: lacking}) }
+
+// NotLacking returns a replica that has not lately said so, or zero.
+func (s *Server) NotLacking() topology.NodeID {
+	lanes := s.replica.Lanes()
+	for region := range topology.Region(len(lanes.Logs)) {
+		for _, node := range s.env.Placement(region) {
+			if s.env.Now() >= s.lackingUntil[node] && lanes.Membership.Stage(region) != membership.Removed {
+				return node
+			}
+		}
+	}
+	return 0
 }
 
 // PresumeBackup keeps all the log until the scheduled backup says what it needs. One that has stalled says nothing.

@@ -61,14 +61,15 @@ type Server struct {
 	env     Env
 	replica Replica
 
-	snapshots  []*openSnapshot
-	holds      []hold
-	watermarks []Watermark // the last few, from the oldest
+	snapshots    []*openSnapshot
+	holds        []hold
+	watermarks   []Watermark // the last few, from the oldest
+	lackingUntil map[topology.NodeID]time.Duration
 }
 
 // NewServer returns a server without readers.
 func NewServer(cluster *topology.Cluster, self topology.NodeID, format *wire.Format, env Env, replica Replica) *Server {
-	return &Server{cluster: cluster, self: self, format: format, env: env, replica: replica}
+	return &Server{cluster: cluster, self: self, format: format, env: env, replica: replica, lackingUntil: map[topology.NodeID]time.Duration{}}
 }
 
 // Serve answers a request, at once or after work in the background.

@@ -63,6 +63,16 @@ func (e *Event) Code(c *wire.Codec) {
 // ForFeeds reports whether the event is to be appended to streams.
 func (e *Event) ForFeeds() bool { return e.Kind <= Erased }
 
+// AnyForFeeds reports whether one of some events is.
+func AnyForFeeds(events []byte) bool {
+	for e := range All(events) {
+		if e.ForFeeds() {
+			return true
+		}
+	}
+	return false
+}
+
 // Encode returns any of this package's values as it is stored and sent, in the earliest format that can hold it.
 func Encode(v wire.Value) []byte {
 	format := Since

@@ -1,0 +1,105 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/homestead-db/homestead/internal/core/call"
+)
+
+const lateStream = "feed:{late:0}"
+
+// slowFeedLayout has relays that hold so little that they deliver about 300 kB/s.
+func slowFeedLayout() layout {
+	l := roomyLayout()
+	l.limits.RelayBytes = 1 << 10
+	return l
+}
+
+func (w *world) createLateFeed() {
+	w.feedOrder("CREATE", "late", "MATCH", "doc:*", "STREAMS", "1")
+}
+
+// loadDocs writes so many of 10 kB at once, and returns how many were confirmed.
+func (w *world) loadDocs(n int) (confirmed int) {
+	var calls []*call.Call
+	for i := range n {
+		key := fmt.Sprintf("doc:{eu-north/%d}", i)
+		c := callOf(call.Write, key, []string{"SET", key, w.noise(10_000)})
+		c.Bulk = true
+		calls = append(calls, c)
+	}
+	w.callAll(w.gateway(euNorth), calls...)
+	for _, c := range calls {
+		if w.expect(c.Outcome != call.Unknown, "a write got %s", c.Reply); c.Outcome == call.Answered {
+			confirmed++
+		}
+	}
+	return confirmed
+}
+
+func (w *world) lateChanges() int {
+	reply, _ := w.askAny(call.StrongRead, lateStream, "XLEN", lateStream)
+	return int(reply.Int)
+}
+
+func (w *world) awaitLateChanges(within time.Duration, want int) {
+	w.await(within, func() string {
+		if got := w.lateChanges(); got != want {
+			w.run(second)
+			return fmt.Sprintf("the feed has %d of %d changes", got, want)
+		}
+		return ""
+	})
+}
+
+func (w *world) outrunFeed(rounds int) (confirmed int) {
+	w.createLateFeed()
+	for range rounds {
+		confirmed += w.loadDocs(100)
+	}
+	return confirmed
+}
+
+func TestWritersDoNotOutrunAFeed(t *testing.T) {
+	t.Parallel()
+	l := slowFeedLayout()
+	l.segmentBytes, l.keptSegments = megabyte, 6
+	playOn(t, l, 1, func(w *world) {
+		confirmed := w.outrunFeed(20)
+		w.expect(confirmed > 1000, "only %d writes were confirmed", confirmed)
+		w.awaitLateChanges(time.Minute, confirmed)
+	})
+}
+
+func TestAFeedKeepsItsSpeedIfItsRelayLosesItsLog(t *testing.T) {
+	t.Parallel()
+	playOn(t, slowFeedLayout(), 1, func(w *world) {
+		confirmed := w.outrunFeed(20)
+		w.wipe(w.nodesIn(usEast)...)()
+		w.awaitReady(usEast)
+		w.expect(w.lateChanges() < confirmed*3/4, "the feed has all but caught up")
+		w.awaitLateChanges(time.Minute, confirmed)
+	})
+}
+
+func TestAFeedWaitsForSilentReplicasThatMayHaveItsChanges(t *testing.T) {
+	t.Parallel()
+	playOn(t, slowFeedLayout(), 1, func(w *world) {
+		confirmed := w.outrunFeed(30)
+		w.wipe(w.nodesIn(usEast)...)()
+		w.awaitReady(usEast)
+		w.wipe(w.nodesIn(usWest)...)()
+		w.awaitReady(usWest)
+		move := callOf(call.Move, lateStream)
+		move.Region = usWest
+		w.callAll(w.gateway(usWest), move)
+		w.run(3 * second)
+		w.expect(w.lateChanges() < confirmed, "the feed has caught up")
+		restart := w.reboot(append(w.nodesIn(euWest), w.nodesIn(euNorth)...)...)
+		w.run(50 * second)
+		restart()
+		w.awaitLateChanges(time.Minute, confirmed)
+	})
+}
