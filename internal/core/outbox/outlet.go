@@ -94,7 +94,7 @@ func (o *outlet) add(entry *stream.Entry, e *event.Event) {
 		b = o.batches[n-1]
 	}
 	before, amid, continues := o.follower.cursor, b != nil && b.endsIn(entry), command.Continues(e)
-	if !amid {
+	if (*event.Cursor)(&before).Raise(&o.resume); !amid {
 		o.changes, o.continued = 0, false
 	}
 	mayEnd := !amid || !o.continued && o.pump.replica.FormatVersion() >= event.PartsSince
