@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/homestead-db/homestead/internal/core/lane"
 	"github.com/homestead-db/homestead/internal/core/stream"
 	"github.com/homestead-db/homestead/internal/redis/event"
 )
@@ -30,7 +31,7 @@ const (
 // A pump reads changes from the replica's log, appends them to their streams, and stores how far it has got.
 type pump struct {
 	*Relay
-	onDuty bool
+	onDuty, overtaken bool
 	// front reads for every stream but the stragglers.
 	front  *follower
 	rear   []*follower
@@ -80,8 +81,17 @@ func (p *pump) idle() bool {
 
 // standsIn reports whether a pump that is not on duty has more to deliver, and none other has got further.
 func (p *pump) standsIn() bool {
-	f, stored := p.front, stream.Cursor(p.progress.Cursor)
-	return !p.onDuty && (f.more || f.reading || f.bytes > 0) && p.offered.Covers(stored.Positions())
+	f := p.front
+	return !p.onDuty && (f.more || f.reading || f.bytes > 0) && !p.overtaken
+}
+
+// hear takes some pump's progress. Regions read the lanes in different orders, so only the sums are sure to compare.
+func (p *pump) hear(progress *event.Cursor) {
+	var own, other lane.Position
+	for id := range progress {
+		own, other = own+p.offered[id].Position, other+progress[id].Position
+	}
+	p.overtaken = p.overtaken || other > own
 }
 
 func (p *pump) tick(now time.Duration, onDuty bool) {

@@ -150,7 +150,9 @@ func (r *Relay) take(id lane.ID, position lane.Position, events []byte) {
 		case event.Progressed:
 			if p := new(event.Progress); event.Decode(e.Body, p) == nil {
 				if r.progress.Cursor.Raise(&p.Cursor) {
-					r.behindSince = r.env.Now()
+					if r.behindSince = r.env.Now(); r.pump != nil {
+						r.pump.hear(&p.Cursor)
+					}
 				}
 				r.progress.Raise(p)
 			}
