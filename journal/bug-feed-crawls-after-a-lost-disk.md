@@ -6,6 +6,6 @@ A model found it, testing feeds, with `test/faults/events/feed_crawls_after_a_lo
 
 **Fix.** A replica that has stepped in goes on for as long as it has a backlog, and no other has stored more progress.
 
-The first attempt had it stop once another was ahead in any lane. That passed in the simulation, and still crawled in one of two real runs. Regions read the lanes in different orders, so two that step in together could stop each other. That run was not traced. They now compare sums of positions.
+The first attempt had it stop once another was ahead in any lane. That passed in the simulation, and still crawled in one of two real runs. The first guess was that two which step in together stop each other, so they now compare sums of positions. One run of three still stalled. Stored progress also covers the entry that stores it, so a replica was overtaken by its own. It now allows for that.
 
 **Tests.** `TestAFeedKeepsItsSpeedIfItsRelayLosesItsLog` and `TestOneOfTwoPumpsGoesOnIfEachIsAheadInALane`.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/lane"
 	"github.com/homestead-db/homestead/internal/core/stream"
 	"github.com/homestead-db/homestead/internal/redis/event"
@@ -85,8 +86,13 @@ func (p *pump) standsIn() bool {
 	return !p.onDuty && (f.more || f.reading || f.bytes > 0) && !p.overtaken
 }
 
-// hear takes some pump's progress. Regions read the lanes in different orders, so only the sums are sure to compare.
-func (p *pump) hear(progress *event.Cursor) {
+// hear takes some pump's progress. Two may each be ahead in a lane, so only the sums are sure to compare.
+// Stored progress also covers the entries that store it, of which each replica may have added one.
+func (p *pump) hear(progress event.Cursor) {
+	const storing = 3 * topology.MaxRegions
+	if at := p.offered[p.duty]; progress[p.duty].Position <= at.Position+storing {
+		progress[p.duty].Position = min(progress[p.duty].Position, at.Position)
+	}
 	var own, other lane.Position
 	for id := range progress {
 		own, other = own+p.offered[id].Position, other+progress[id].Position

@@ -8,11 +8,11 @@ import (
 )
 
 func TestOneOfTwoPumpsGoesOnIfEachIsAheadInALane(t *testing.T) {
-	a := &pump{front: &follower{more: true}, offered: stream.Cursor{{Position: 5}, {Position: 1}}}
-	b := &pump{front: &follower{more: true}, offered: stream.Cursor{{Position: 2}, {Position: 3}}}
+	a := &pump{Relay: &Relay{duty: 2}, front: &follower{more: true}, offered: stream.Cursor{{Position: 5}, {Position: 1}}}
+	b := &pump{Relay: &Relay{duty: 2}, front: &follower{more: true}, offered: stream.Cursor{{Position: 2}, {Position: 3}}}
 	for _, progress := range []event.Cursor{event.Cursor(a.offered), event.Cursor(b.offered)} {
-		a.hear(&progress)
-		b.hear(&progress)
+		a.hear(progress)
+		b.hear(progress)
 	}
 	if !a.standsIn() || b.standsIn() {
 		t.Errorf("the first goes on: %v, and the second: %v", a.standsIn(), b.standsIn())

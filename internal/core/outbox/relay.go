@@ -151,7 +151,7 @@ func (r *Relay) take(id lane.ID, position lane.Position, events []byte) {
 			if p := new(event.Progress); event.Decode(e.Body, p) == nil {
 				if r.progress.Cursor.Raise(&p.Cursor) {
 					if r.behindSince = r.env.Now(); r.pump != nil {
-						r.pump.hear(&p.Cursor)
+						r.pump.hear(p.Cursor)
 					}
 				}
 				r.progress.Raise(p)

@@ -10,14 +10,19 @@ import (
 
 const lateStream = "feed:{late:0}"
 
-// slowFeedLayout has relays that hold so little that they deliver about 300 kB/s.
+// slowFeedLayout has relays that hold so little that writers outrun them.
 func slowFeedLayout() layout {
 	l := roomyLayout()
-	l.limits.RelayBytes = 1 << 10
+	l.limits.RelayBytes, l.segmentBytes, l.keptSegments = 1<<10, 256<<10, 1000
 	return l
 }
 
+// createLateFeed first has the logs forget their beginning, so that an emptied region needs a copy.
 func (w *world) createLateFeed() {
+	for range 8 {
+		w.loadDocs(30)
+	}
+	w.run(20 * second)
 	w.feedOrder("CREATE", "late", "MATCH", "doc:*", "STREAMS", "1")
 }
 
@@ -79,6 +84,7 @@ func TestAFeedKeepsItsSpeedIfItsRelayLosesItsLog(t *testing.T) {
 		confirmed := w.outrunFeed(20)
 		w.wipe(w.nodesIn(usEast)...)()
 		w.awaitReady(usEast)
+		w.expectSeen(loaded)
 		w.expect(w.lateChanges() < confirmed*3/4, "the feed has all but caught up")
 		w.awaitLateChanges(time.Minute, confirmed)
 	})
@@ -92,6 +98,7 @@ func TestAFeedWaitsForSilentReplicasThatMayHaveItsChanges(t *testing.T) {
 		w.awaitReady(usEast)
 		w.wipe(w.nodesIn(usWest)...)()
 		w.awaitReady(usWest)
+		w.expectSeen(loaded)
 		move := callOf(call.Move, lateStream)
 		move.Region = usWest
 		w.callAll(w.gateway(usWest), move)
