@@ -10,7 +10,7 @@
 
 **Left.** A guard on a key that the transaction does not otherwise name. A program with no prefix that guards `order:{u}` and sets `app:gift:{u}` sends the same bytes, and that is what guards are for. Refusing all of ioredis's guards in `MULTI` would break every such program, and move it to `HS.DO`, where no key gets the prefix.
 
-**Tests.** `TestAGuardThatIoredisLeftWithoutItsPrefixIsRefused`, and with the library `TestAGuardTestsTheKeyThatIoredisPrefixes`, whose last part is expected to fail.
+**Tests.** `TestAGuardThatIoredisLeftWithoutItsPrefixIsRefused`, and with the library `TestAGuardTestsTheKeyThatIoredisPrefixes`, whose second half is expected to fail.
 
 **A way around.** `FCALL hs.require 1 key ...` is the same guard, and ioredis does prefix its key. The same test shows it.
 
@@ -20,13 +20,9 @@ A model that went through the manual's warnings found one more case that the ser
 
 At first that also refused programs with no prefix, as a model found by testing it with `clients/ioredis_without_a_prefix_is_refused.py`. It now leaves out an `HS.DO` that comes by its own name, which ioredis never prefixes, and the keys of `HS.SCAN` and `HS.ERASE`, which only name a partition.
 
-## What the data shows
+## A guess from the data failed
 
-The bytes cannot tell, but the data often can. A connection keeps the start that all its prefixed keys have shared. If the key of a guard, a send or `DELIFEQ` lacks that, the node reads whether it exists as it is, and under each part of that start which ends in a separator. If it exists only under one, that is taken for the prefix, and every such key without it is refused from then on. If it exists as it is, or any plain command names a key without the prefix, the connection has none.
-
-That costs a local read for each such key until one of those happens. A program without a prefix is refused if all its connection's keys so far begin with `last:`, and it guards a missing `order` while `last:order` exists. The error says to send `EXISTS order` first.
-
-It leaves a key that exists in both forms or in neither, as for a first send to a user. It also leaves `HS.DO` by its own name, where `lock:order` would too often pass for a prefixed `order`, and the 5 s after a read has failed. The tests are `TestAKeyThatExistsOnlyUnderTheConnectionsPrefixIsRefused`, `clients/ioredis_prefix_misses_a_send.py` and `clients/ioredis_leaves_a_key_unprefixed.py`.
+Each connection kept the start that all its prefixed keys had shared. If the key of a guard, a send or `DELIFEQ` was missing, and existed under a part of that start, the request was refused. That stopped the wrong guard, send and `DELIFEQ` of the tests, though not a send to a new key. But a model then showed that a program with no prefix is refused too, as its `lock:` passes for one. So it was taken out. `clients/lock_passes_for_a_key_prefix.py` is that program.
 
 ## Why no server can cure the rest
 

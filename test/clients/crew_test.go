@@ -94,23 +94,14 @@ func (c *crew) awaitProgress(t *testing.T) {
 		before = append(before, k.confirmed.Load())
 	}
 	for i, k := range c.tasks {
-		k.await(t, "go on", func() bool { return k.confirmed.Load() > before[i] })
+		await(t, k.name+" to go on", func() bool { return k.confirmed.Load() > before[i] })
 	}
 }
 
 func (c *crew) stop(t *testing.T) {
 	c.stopped.Store(true)
 	for _, k := range c.tasks {
-		k.await(t, "end", func() bool { return !k.busy.Load() })
-	}
-}
-
-// await allows for redis-py's cluster client, which sends a pipeline that has met a closed connection one write at a time.
-func (k *task) await(t *testing.T, what string, holds func() bool) {
-	if strings.HasPrefix(k.name, "redis-py-cluster-bulk") {
-		awaitWithin(t, bulkWrites*time.Second/2, k.name+" to "+what, holds)
-	} else {
-		await(t, k.name+" to "+what, holds)
+		await(t, k.name+" to end", func() bool { return !k.busy.Load() })
 	}
 }
 

@@ -128,12 +128,7 @@ func awaitReady(t *testing.T, node dev.ManifestNode) {
 
 func await(t *testing.T, what string, holds func() bool) {
 	t.Helper()
-	awaitWithin(t, 2*time.Minute, what, holds)
-}
-
-func awaitWithin(t *testing.T, limit time.Duration, what string, holds func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(limit); !holds(); time.Sleep(10 * time.Millisecond) {
+	for deadline := time.Now().Add(2 * time.Minute); !holds(); time.Sleep(10 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			t.Fatalf("timed out waiting for %s", what)
 		}

@@ -175,8 +175,6 @@ func (c *conn) readPlain(r *request) bool {
 	}
 	if w.out = out; r.session != nil {
 		spec = doSpec
-	} else {
-		c.notePrefix(spec, r.args, false)
 	}
 	if w.tally.Of(spec).Calls++; w.tally.Samples() {
 		c.server.activity.Samples.Add(c.now, key.Key, key.Slot, false)

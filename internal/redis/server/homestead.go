@@ -45,11 +45,6 @@ func (c *conn) hsDo(args [][]byte) error {
 	if c.work.asFunction && c.has(library.PrefixesSomeKeys) && library.MissesPrefixAfterRun(args[1], k.Program.Commands) {
 		return refusal("ERR the keys after RUN lack the prefix that the first key has, as ioredis's keyPrefix leaves them: add the prefix, or name one of them first")
 	}
-	if c.work.asFunction {
-		if err := c.checkPrefix(k.Program.Commands...); err != nil {
-			return err
-		}
-	}
 	if options.noWrite && k.Kind == call.Write {
 		return refusal("ERR NOWRITE forbids commands that write, and ONCE")
 	}

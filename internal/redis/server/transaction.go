@@ -241,9 +241,6 @@ func (c *conn) exec() error {
 	if tx.partition != nil && tx.obstacle == nil && !tx.spoiled {
 		tx.obstacle = c.seekWatch(tx)
 	}
-	if tx.obstacle == nil {
-		tx.obstacle = c.checkPrefix(tx.commands...)
-	}
 	kind := call.Read
 	switch {
 	case tx.spoiled:

@@ -249,3 +249,18 @@ func TestATransactionIsRefusedOnAnOlderConnectionOfAPool(t *testing.T) {
 		}
 	})
 }
+
+// The node sees the same as if the first client had connected again.
+func TestANewClientsTransactionRunsBesideASilentWatch(t *testing.T) {
+	node := startWatchRegion(t)[0]
+	node.dialNamed("ioredis").play("WATCH b -> OK")
+	p := node.dialNamed("ioredis")
+	p.send("MULTI", "SET b 1", "EXEC")
+	p.expect("OK", "QUEUED")
+	reply := p.receive().String()
+	knownbug.Expect(t, "a-watch-was-lost-unnoticed", func(t testing.TB) {
+		if reply != "[OK]" {
+			t.Error(reply)
+		}
+	})
+}

@@ -1,5 +1,5 @@
 // Has ioredis guard a key under keyPrefix, for a write to that key and to another, then with FCALL, and prints what each then holds.
-// It then prints what became of a send to a new key. Its arguments are HOST PORT.
+// Its arguments are HOST PORT.
 
 const Redis = require("ioredis");
 const [host, port] = process.argv.slice(2);
@@ -8,7 +8,6 @@ async function main() {
   const client = new Redis(port, host, { keyPrefix: "app:" });
   const key = "order:{u42}";
   await client.set(key, "first");
-  const send = await client.multi().incr("sent:{u42}").call("HS.SEND", "INCR", "got:{u43}").exec().then(() => "taken", () => "refused");
   await client.multi().call("HS.REQUIRE", key, "MISSING").set(key, "second").exec().catch(() => {});
   console.log(await client.get(key));
   await client.multi().call("HS.REQUIRE", key, "MISSING").set("gift:{u42}", "sent").exec().catch(() => {});
@@ -16,7 +15,6 @@ async function main() {
   await client.multi().fcall("hs.require", 1, key, "MISSING").set("card:{u42}", "sent").exec().catch(() => {});
   await client.multi().fcall("hs.require", 1, key, "IS", "first").set("note:{u42}", "sent").exec();
   console.log(await client.get("card:{u42}"), await client.get("note:{u42}"));
-  console.log(send);
   client.disconnect();
 }
 

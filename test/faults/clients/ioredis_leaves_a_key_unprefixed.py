@@ -1,13 +1,13 @@
 """ioredis puts its keyPrefix only on the keys of commands in its own table. So DELIFEQ, like HS.REQUIRE, tests another key than SET wrote.
-It must delete the key or be refused. With --valkey it does neither. --control sets no prefix."""
+--valkey shows the same on Valkey. --control sets no prefix."""
 from lib.valkey import *
 
 PROGRAM = """(async () => {
   const client = new (require("ioredis"))({ port: +process.argv[1], keyPrefix: process.argv[2] }), key = "lock:{us-west/u42}";
   await client.set(key, "mine");
-  const deleted = await client.call("DELIFEQ", key, "mine").catch(e => e.message);
-  console.log("DELIFEQ gave", deleted);
-  process.exit(deleted == 1 || /keyPrefix/.test(deleted) ? 0 : 1);
+  const deleted = await client.call("DELIFEQ", key, "mine");
+  console.log("DELIFEQ deleted", deleted);
+  process.exit(deleted == 1 ? 0 : 1);
 })();"""
 isolate("-n")
 need_node("ioredis")
