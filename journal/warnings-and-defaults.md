@@ -14,6 +14,8 @@ A model listed the manual's warnings at v0.7.0, and asked of each whether the pr
 | A file may be reloaded half written | [Fixed](bug-file-cut-between-entries.md) |
 | A local proxy exposes profiles | [Fixed where the proxy shows](bug-proxy-exposes-profiles.md) |
 | A user with patterns counts all keys, and moves partitions | [Fixed](bug-limited-user-reaches-further.md) |
+| Names that move to a restored cluster while no name server answers | [Fixed for a gateway that starts](bug-gateway-stays-without-name-servers.md) |
+| An import drops `ONCE` ids | [Fixed](bug-import-from-homestead-forgets-once-ids.md), given the `admin` right and a way to the source's nodes |
 
 ## Beyond what a node can know
 
@@ -27,7 +29,6 @@ A model listed the manual's warnings at v0.7.0, and asked of each whether the pr
 | A restore's default moment may have the mistake. | Only the operator knows which write was one. Another `--at` mends it. |
 | A `ONCE` request runs again after `restore-folders`. | Its effects were given up with its id, so it has then run once. |
 | An old backup revives erased users, and unpruned ones keep them. | [The backup never saw the erasure](bug-old-backup-revives-an-erased-user.md), and no node reaches a copy that it was never told of. |
-| Names that move to a restored cluster while no name server answers | [A gateway hears nothing](name-servers.md) that tells this from a mere outage. |
 
 ## Left as they are
 
@@ -37,5 +38,5 @@ A model listed the manual's warnings at v0.7.0, and asked of each whether the pr
 | `regions remove` and `finish-upgrade` cannot be undone. The process may use twice `memory`. | None loses data, answers wrongly or leaks. |
 | Connections outlast a leaked password. | That they outlast a change of password is promised, as [closing them makes stock clients resend writes](live-credentials.md#open-connections). Removing the user closes them everywhere. |
 | Backups by command, and data folders, are not encrypted. `homestead-config` has secrets. Metrics have no password. | Not tried. Refusing a backup without `--key-file` would stop the backups of those who follow the manual today. |
-| An import drops `ONCE` ids and pins. | Not tried. A restore of a backup keeps both. |
+| An import drops pins. | Not tried. A restore of a backup keeps them. |
 | Certificates, pods' keys and objects of history | [Open](bug-limits-of-trust.md) |
