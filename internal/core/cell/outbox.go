@@ -31,5 +31,5 @@ func (s *sequencing) NewestFeed() event.FeedID      { return s.relay.NewestFeed(
 
 func (s *sequencing) FeedsLag(bulk bool) bool {
 	first, segments := s.relay.Allowance(bulk)
-	return segments > 0 && s.Cell.log.Spans(group.Index(first), segments)
+	return segments > 0 && s.log.Spans(group.Index(first), segments)
 }
