@@ -208,6 +208,34 @@ func TestARosterThatWasOutOfSightVouchesForNoLaterFolder(t *testing.T) {
 	}
 }
 
+// The cache's volume is unmounted, and is back while the node still runs.
+func TestARosterThatIsBackInUseVouchesForItsFolder(t *testing.T) {
+	folder, cache := t.TempDir(), t.TempDir()
+	t.Setenv("HOME", cache)
+	t.Setenv("XDG_CACHE_HOME", cache)
+	start := func(boot uint64) *Table {
+		roster, err := OpenRoster(folder, "node", boot, func(err error) { t.Error(err) })
+		if err != nil {
+			t.Fatal(err)
+		}
+		table := Private(1)
+		table.SetRoster(roster)
+		return table
+	}
+	table := start(1)
+	table.note(0, inShift(5), 0)
+	path, _ := notePath("rosters", folder, "node")
+	hidden := os.Rename(path, path+".hidden")
+	table.note(0, inShift(6), 0)
+	if err := errors.Join(hidden, os.Rename(path+".hidden", path), table.Close()); err != nil {
+		t.Fatal(err)
+	}
+	table = start(2)
+	if _ = table.Close(); table.roster.ID != 1 || table.LastShift(0) != 6 {
+		t.Errorf("the roster has the id %x and the shift %d, not 1 and 6", table.roster.ID, table.LastShift(0))
+	}
+}
+
 func TestMarksVouchOnlyForTheFolderThatLeftThem(t *testing.T) {
 	table := Private(1)
 	for _, start := range []struct {

@@ -118,6 +118,14 @@ func (f *rosterFile) isStamped() bool {
 	return f.stamp != nil && bytes.Equal(stampIn(saved), f.stamp)
 }
 
+// isAnother reports that a file which was out of sight is back. It reads without the lock, so as to delay no save.
+func (f *rosterFile) isAnother() bool {
+	saved, err := os.ReadFile(f.path)
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return err == nil && !bytes.Equal(stampIn(saved), f.stamp)
+}
+
 // save returns once no earlier records can vouch for a folder, or the file has been stopped.
 func (f *rosterFile) save() {
 	for f != nil && !f.trySave() {
@@ -199,7 +207,7 @@ func (f *rosterFile) keepMending(ctx context.Context) {
 			last = true
 		case <-time.After(mendInterval):
 		}
-		if f.failing.Load() || f.overwrite(nil, 0) != nil {
+		if f.failing.Load() || f.overwrite(nil, 0) != nil || f.isAnother() {
 			f.mu.Lock()
 			f.mend()
 			f.mu.Unlock()
