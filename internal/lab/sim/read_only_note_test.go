@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/homestead-db/homestead/internal/lab/history"
+	"github.com/homestead-db/homestead/internal/lab/knownbug"
 )
 
 func TestAReadOnlyNoteHoldsUpNoRecovery(t *testing.T) {
@@ -37,5 +38,24 @@ func TestARecoveryWaitsForAWriteBehindAReadOnlyNote(t *testing.T) {
 		s.expect(s.wait(s.read(s.gateway(usEast), s.user, history.Session)).Outcome == history.Refused, "old data was served")
 		west[0].readOnlyNote = false
 		s.obey()
+	})
+}
+
+func TestReadOnlyNotesInTwoRegionsHoldUpNoRecovery(t *testing.T) {
+	t.Parallel()
+	served := true
+	playPast(t, 3, func(s *past, west, east []*process) {
+		s.run(3 * second) // so that every member has every entry
+		restart := s.reboot(s.nodes()...)
+		west[0].readOnlyNote, east[0].readOnlyNote = true, true
+		restart()
+		s.run(30 * second)
+		served = s.wait(s.read(west[1], s.user, history.Session)).Outcome == history.OK && served
+		west[0].readOnlyNote, east[0].readOnlyNote = false, false
+	})
+	knownbug.Expect(t, "two-read-only-notes-stop-every-region", func(t testing.TB) {
+		if !served {
+			t.Error("the shard waits until a note can be written")
+		}
 	})
 }
