@@ -179,6 +179,9 @@ func TestRestoringOneUserKeepsTheTotalOfTheirSends(t *testing.T) {
 	if got := balances(); got != "[-10][15][-5]" {
 		t.Errorf("restores that were refused have left %s", got)
 	}
+	moved := open(t, devtest.Start(t, dev.Options{Shards: 1, Workload: twoNearRegions()}).ManifestPath()) // with her keys and no counter, as after an import
+	moved.surely(usWest, "SET", "{ann}", -10)
+	moved.expectTool(false, "add --break-sends", "restore", "--from", url, "--addr", moved.addrIn(usWest), "--replace", "--other-cluster", "--partition", "ann")
 	w.expectTool(true, "of 3 partitions", append(restore, "--match", "*", "--break-sends")...)
 	w.awaitText("[-5][5][<nil>]", balances)
 

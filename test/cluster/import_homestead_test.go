@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/redis/go-redis/v9"
@@ -19,6 +20,11 @@ func TestAnImportFromHomesteadTakesWaitingSendsAndOnceIDs(t *testing.T) {
 	}
 	old.surely(usWest, order...)
 	old.surely(usWest, "HS.DO", "cart:42", "ONCE", "add", "RUN", 2, "INCR", "cart:42")
+	charge := func(key string) []any { return []any{"HS.DO", key, "ONCE", "checkout", "RUN", 2, "INCR", key} }
+	for user := range 8 { // enough for either key's slot to come first
+		old.surely(usWest, charge(fmt.Sprintf("cart:%d", user))...)
+		old.surely(usWest, charge(fmt.Sprintf("wallet:{%d}", user))...)
+	}
 	// A failed send is listed by another, which waits for as long as the stream's name is taken.
 	old.surely(usWest, "SET", "homestead:send-errors", "taken")
 	old.surely(usWest, "HS.DO", "{ann}", "ONCE", "mistake", "RUN", 4, "HS.SEND", "LPUSH", "{bob}", 5)
@@ -35,6 +41,11 @@ func TestAnImportFromHomesteadTakesWaitingSendsAndOnceIDs(t *testing.T) {
 		t.Errorf("an order that is repeated after the import gives %s", got)
 	}
 	w.expectAll(usWest, "strong", 5, "{bob}")
+	for user := range 8 {
+		if got := fmt.Sprint(w.surely(usWest, charge(fmt.Sprintf("wallet:{%d}", user))...)); !strings.HasSuffix(got, "[1]]") {
+			t.Errorf("a repeat whose id a renamed key also had gives %s", got)
+		}
+	}
 	w.surely(usWest, "HS.ERASE", "{ann}")
 	w.awaitText("ERASED", func() string { return fmt.Sprint(w.do(usWest, order...).Err()) })
 	w.awaitText("already used", func() string {

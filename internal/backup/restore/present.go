@@ -27,18 +27,20 @@ import (
 
 const captureRate = 128 << 20
 
-// eachPresent visits some partitions as they are now, or else all.
-func eachPresent(ctx context.Context, cluster *pull.Cluster, names [][]byte, scratch string, log io.Writer, visit func(*archive.Partition) error) error {
+// eachPresent visits some partitions as they are now, or else all, with one visitor after another.
+func eachPresent(ctx context.Context, cluster *pull.Cluster, names [][]byte, scratch string, log io.Writer, visitors ...func(*archive.Partition) error) error {
 	present, remove, err := backup.Capture(ctx, cluster, names, scratch, log)
 	if err != nil {
 		return err
 	}
-	for _, shard := range present.ShardsRead() {
-		if err = present.Each(ctx, shard, visit); err != nil {
-			break
+	for _, visit := range visitors {
+		for _, shard := range present.ShardsRead() {
+			if err := present.Each(ctx, shard, visit); err != nil {
+				return errors.Join(err, remove())
+			}
 		}
 	}
-	return errors.Join(err, remove())
+	return remove()
 }
 
 // onceIDPrefix begins those of a restore's own writes.
@@ -117,22 +119,25 @@ func CopyOnceIDs(ctx context.Context, from redis.Options, to *load.Server, nameO
 	}
 	defer source.Close()
 	loader, nowMillis := to.NewLoader(ctx), source.Began.Time().UnixMilli()
-	err = eachPresent(ctx, source, nil, scratch, log, func(p *archive.Partition) error {
-		u := &user{name: p.Name, Load: command.Loadable(p.Effects, nil, nowMillis)}
+	put := func(p *archive.Partition, name []byte) error {
+		u := &user{name: name, Load: command.Loadable(p.Effects, nil, nowMillis)}
 		// A marker would erase the replies that the user already has in the cluster.
 		u.Writes = slices.DeleteFunc(u.Writes, func(w store.Write) bool { return !isOnceID(w) })
 		u.ErasedAt = math.MaxInt64
-		// The name may be both a key that gets a tag, and the tag of others.
-		for _, name := range slices.CompactFunc([][]byte{p.Name, partition.Of([]byte(nameOf(string(p.Name))))}, bytes.Equal) {
-			u.name = name
-			for i := range u.Writes {
-				u.Writes[i] = command.MoveOutcome(u.Writes[i], name, nowMillis)
+		for i := range u.Writes {
+			u.Writes[i] = command.MoveOutcome(u.Writes[i], name, nowMillis)
+		}
+		for _, piece := range u.pieces(pieceBytes, pieceWrites) {
+			if err := loader.Do(name, u.step(0, command.LoadPut, piece.effects), nil); err != nil {
+				return err
 			}
-			for _, piece := range u.pieces(pieceBytes, pieceWrites) {
-				if err := loader.Do(name, u.step(0, command.LoadPut, piece.effects), nil); err != nil {
-					return err
-				}
-			}
+		}
+		return nil
+	}
+	// A name may be both a key that gets a tag, and the tag of others. The first id to be stored stays, so the moved ones come last.
+	err = eachPresent(ctx, source, nil, scratch, log, func(p *archive.Partition) error { return put(p, p.Name) }, func(p *archive.Partition) error {
+		if name := partition.Of([]byte(nameOf(string(p.Name)))); !bytes.Equal(name, p.Name) {
+			return put(p, name)
 		}
 		return nil
 	})

@@ -24,8 +24,8 @@ func (j *job) unlessSent(u *user, steps ...load.Command) []load.Command {
 	return append(steps, u.step(0, command.LoadCounter, u.Counter))
 }
 
-// mayBeNew reports whether a user may come to a cluster that has had none of their sends.
-func (j *job) mayBeNew(u *user) bool { return j.OtherCluster && !u.Sending }
+// mayBeNew reports whether a user may come to a cluster that has had none of their sends. One who is replaced may have been imported with later ones.
+func (j *job) mayBeNew(u *user) bool { return j.OtherCluster && !j.Replace && !u.Sending }
 
 // captureSends is for a moment from before format 7. The sends that were received in an earlier one show only in a copy of the shard.
 func (j *job) captureSends(ctx context.Context) error {

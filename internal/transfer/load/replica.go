@@ -71,6 +71,9 @@ func (s *Server) requireNoSuccessor(ctx context.Context, info map[string]string)
 	linked := map[string]bool{}
 	for i := 0; info[fmt.Sprint("slave", i)] != ""; i++ {
 		replica, _ := url.ParseQuery(strings.ReplaceAll(info[fmt.Sprint("slave", i)], ",", "&")) // which the server wrote
+		if replica.Get("port") == "0" {                                                          // a client that fetches a snapshot, such as redis-cli --rdb
+			continue
+		}
 		addr := net.JoinHostPort(replica.Get("ip"), replica.Get("port"))
 		lag, _ := strconv.Atoi(replica.Get("lag"))
 		linked[addr] = replica.Get("state") != "online" || lag < silentSeconds

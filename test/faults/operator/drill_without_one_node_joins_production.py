@@ -52,7 +52,7 @@ with real(shards=4, tls=True) as c:
     spare.init()
     failed, said = (0, "") if "--by-hand" in sys.argv else spare.restore_folders(f"{spare.dir}/backup", *every)
     if failed:
-        shutil.rmtree(cache)
+        shutil.rmtree(cache, ignore_errors=True)  # as running nodes write their notes again
         need("west-4" in said and "--control" not in sys.argv, said)
         sys.exit(print("refused:", said))
 
