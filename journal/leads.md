@@ -11,6 +11,7 @@ Models left these while testing or fixing. None has a script yet. "Seen" means t
 - The rebuild of a damaged leader from another region has no model, and waits while a third region is down.
 - Never reproduced: [a write that survives only on an absent member](bug-outranked-tail.md), and [a peer that has lost its `holders` file](twins.md).
 - A founding waits for a region that dies after helping the others to recover. `declare-lost` then does nothing, and the order does not name the region.
+- If `note-stamp` cannot be written on a full disk, the folder may count as moved at each start. A hidden note of v0.7.0 has no stamp, so it may still vouch for snapshots.
 - A node of v0.7.0 with 32 shards or more, whose cache is full, steps aside after its upgrade until there is room. A node with no file descriptor to spare takes no writes, as each save opens its note.
 - Seen once: seven `MULTI`s or `HS.DO`s were answered late beside bulk pipelines, on a crowded host.
 - Not tried: slewed or stopped clocks, shards of several GB, handovers that load causes, and clones whose note and data were imaged at different moments.
@@ -24,6 +25,7 @@ Models left these while testing or fixing. None has a script yet. "Seen" means t
 ## Backups and imports
 
 - A paused run of a whole restore can still send an `HS.MOVE`, which has no deadline, and so change a later pin.
+- `ReachesAllShards` tries again without a pause, so a brief cut may make an import leave out all `ONCE` ids, with only a warning.
 - A resumed import knows no replica that its source had lost before. One without the `admin` right, into one shard and through its leader, dies with that node.
 - Seen: steps of clocks amid faults left holes of 4 to 11 s in the moments that a backup can restore.
 - A send and an erasure are ordered by two homes' clocks, so a skew can misjudge which came first.
@@ -32,7 +34,7 @@ Models left these while testing or fixing. None has a script yet. "Seen" means t
 ## Clients, feeds and sends
 
 - The cure for an idle asyncio client's repeats rests on a delay of 0.1 s. A loop that was slowed by 0.3 s a turn repeated nothing, in one run.
-- Seen once, on crowded cores: with `-every-step`, the test of planned steps passed 14 of 16 steps. Then one task of node-redis's cluster client had no write confirmed for two minutes, while that client was told that earlier requests for a moved slot were still waiting.
+- The test of planned steps has never passed whole with `-every-step`. redis-py resends a bulk load one write at a time, which outlasts the test's two minutes. With a longer wait, 14 of 16 steps passed. Then one task of node-redis's cluster client had no write confirmed for two minutes, while that client was told that earlier requests for a moved slot were still waiting.
 - Seen: under redis-py's bulk loads a stop took 105 s, probably as its connections were never all between two pipelines.
 - Seen: with no fault, 4 of 642,124 requests were refused as redirected behind later ones. One client's request may be taken for another's equal one.
 - Seen three times: after a region dies, an idle gateway's first write to a shard ends in `UNKNOWN`, even 5 s later.
