@@ -572,8 +572,10 @@ func (s *past) drawEpisode() {
 		s.drawReadmission(fresh(), west, east)
 	}
 	age, damage, both := pick(s.random, 0, 0, 1, 2, 9), s.chance(0.4), s.chance(0.3)
-	s.watch.rivalry = s.misdated
-	defer func() { s.watch.rivalry = false }()
+	holders := slices.Concat(pair(0), pair(1))
+	if s.misdated {
+		defer s.letStop(holders)()
+	}
 	s.hide(func(p *process) site {
 		sites := s.sites[p]
 		if len(sites) == 0 || !both && !slices.Contains(pair(0), p) {
@@ -584,21 +586,28 @@ func (s *past) drawEpisode() {
 			return s.flawed(at)
 		}
 		return at
-	}, slices.Concat(pair(0), pair(1))...)
+	}, holders...)
+}
+
+// letStop lets only the nodes that are on old folders stop on a conflict, or set anything aside.
+func (s *past) letStop(nodes []*process) (end func()) {
+	s.watch.rivalry = true
+	s.overhear = func(p *process, event string) {
+		s.expect(event != stopsOnConflict && event != setAside || slices.Contains(nodes, p), "%s has given way to old folders", p.node.Name)
+	}
+	return func() { s.watch.rivalry, s.overhear = false, nil }
 }
 
 // returnRegion starts a region on folders that were given up, for a while. No other may stop, or set anything aside.
 func (s *past) returnRegion(old func(*process) site, nodes []*process) {
 	s.confirm()
 	s.settle()
-	s.watch.rivalry, s.receipts = true, nil
-	s.overhear = func(p *process, event string) {
-		s.expect(event != stopsOnConflict && event != setAside || slices.Contains(nodes, p), "%s has given way to old folders", p.node.Name)
-	}
+	s.receipts = nil
+	end := s.letStop(nodes)
 	last := s.boot(old, nodes...)
 	s.expectNoFewer(s.user)
 	s.boot(last, nodes...)
-	s.watch.rivalry, s.overhear = false, nil
+	end()
 	s.await(recoveryTime, s.unplaced)
 	s.settle()
 }
