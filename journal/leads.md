@@ -47,5 +47,6 @@ Models left these while testing or fixing. None has a script yet. "Seen" means t
 - The nodes' exchange of `WATCH`es has a script in the simulation, but is not in its random seeds.
 - Clients' forwarded writes of 4 to 256 KiB are repeated on a full link without backing off.
 - Writes that match no feed are never held, so they can still push a feed's backlog out of the log.
+- Stored progress is merged, so two replicas that step in for a feed together, each ahead in a lane, may still stop each other for some seconds. A feed's repair that is stuck may hold writes for long.
 - Two edits by hand of one of `init`'s files share a tag, so half a copy of one over the other passes.
 - Not tried: `nodes replace` during a feed's backlog.

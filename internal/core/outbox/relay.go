@@ -334,16 +334,24 @@ func (r *Relay) mustPump(onDuty bool, now time.Duration) bool {
 func (r *Relay) SetLogBudget(segments uint32) { r.keptSegments = segments }
 
 // Allowance returns the first source that feeds need, and how many segments may follow it before further changes must
-// wait. A bulk load waits sooner. It is zero for no limit, as waiting does nothing for a feed that stands still.
+// wait. A bulk load waits sooner. It is zero for no limit, as waiting does nothing for a feed that stands still,
+// or whose backlog this log has lost.
 func (r *Relay) Allowance(bulk bool) (first lane.Source, segments uint32) {
 	const stillTime = 2 * (standbyTime + progressInterval)
 	start := r.Start()
 	first, found := r.replica.Lanes().SourceAfter(start.Positions())
+	logs, feeds := r.replica.Lanes().Logs, 1
+	for id := range logs {
+		if start[id].Position < logs[id].Applied && !logs[id].Keeps(start[id].Position+1) {
+			return 0, 0
+		}
+		feeds = max(feeds, len(r.catalogs[id].Feeds))
+	}
 	switch {
 	case !r.known || !found || start.Covers(r.changed) || r.env.Now()-r.behindSince > stillTime:
 		return 0, 0
-	case bulk:
-		return first, r.keptSegments / 2
+	case bulk: // each feed may append its own copy of the backlog to the same log
+		return first, max(1, r.keptSegments/2/uint32(feeds))
 	}
 	return first, r.keptSegments * 3 / 4
 }
