@@ -22,3 +22,5 @@ With that, the test below serves, and the script passes twice, and also with `--
 - `outsiders.go` and `DeclareLost` still go by `Absent`. And two cells whose absent members each have more than the rest of their own cell would still wait, even if a third region has it all.
 
 **Tests.** `TestReadOnlyNotesInTwoRegionsHoldUpNoRecovery` and `folders/two_read_only_notes_stop_every_region.py`, which are expected to fail.
+
+That cure is commit afb54215, which the next one takes out.

@@ -99,20 +99,3 @@ func (e *Replicator) reportsCover(d *DiskSummary) bool {
 	}
 	return e.knownRenewals().covers(d.Renewals) && e.membership.Covers(d.Membership)
 }
-
-// unmatched returns the absent members whose disks may have more than this cell alone.
-func (e *Replicator) unmatched() []topology.NodeID {
-	return slices.DeleteFunc(e.Absent(), func(id topology.NodeID) bool {
-		d := e.env.DiskSummary(id)
-		if d == nil || len(d.Lanes) == 0 {
-			return false
-		}
-		d.Lanes, d.Lineages = fit(d.Lanes, len(e.lanes)), fit(d.Lineages, len(e.lanes))
-		for i, own := range e.state.testify() {
-			if own.Promised < d.Lanes[i].Promised || own.Last.Before(d.Lanes[i].Last) || !e.state.lineages[i].covers(d.Lineages[i]) {
-				return false
-			}
-		}
-		return e.state.renewals.covers(d.Renewals) && e.membership.Covers(d.Membership)
-	})
-}

@@ -11,7 +11,7 @@ func (x *step) inquire(r region) {
 		if x.CommitFirst && x.from.cells[other].proposed != 0 {
 			continue
 		}
-		if other != r && !c.answered.has(other) && x.from.heeds(other, r) && (!x.PartialIsMute || x.from.cells[other].status != partial || x.from.matches(other)) {
+		if other != r && !c.answered.has(other) && x.from.heeds(other, r) && (!x.PartialIsMute || x.from.cells[other].status != partial) {
 			able |= 1 << other
 		}
 	}
@@ -230,9 +230,4 @@ func (s *state) forgetDeclarations() {
 			c.declared, c.absent.declared = false, false
 		}
 	}
-}
-
-func (s *state) matches(r region) bool {
-	c := &s.cells[r]
-	return s.left.Aside && !s.tree.before(c.log, c.absent.log) && c.absent.promised <= c.promised
 }
