@@ -9,3 +9,5 @@ A model gathered these from the manual and the journal. **All are open,** and ea
 | A StatefulSet's pods can read each other's keys. | All its pods have one template, and so mount the same Secrets. A set for each pod would cure that, but changes the name of every running pod. Not tried. Any one key already gives all the data. | `TestAPodHasNoOtherPodsKey` |
 | Objects of history are neither encrypted nor signed. | Not tried. It needs a key that outlives every folder, as the backup's does, and sealed blocks that a range can be read from. | `TestObjectsOfHistoryAreEncrypted` |
 | A writer who sees packet sizes between regions learns whether a guess matches another write in the same entry. | Not tried. Compressing each partition's writes apart would cure it, and would lose what [different users' writes share](bytes-on-disk.md). | `TestAnEntrysSizeTellsNoWriterOfAnothersValue` |
+
+Commit d5e56548, which the next one takes out, encrypts objects of history from format 7, with AES-GCM and a key for each. The store's tests of buckets pass with it. `TestHistoryInABucket` and `storage/start_empty_deletes_given_up_history.py` search objects for plain text, and first need replacements that are as strict.

@@ -62,10 +62,8 @@ func (o *object) ReadAt(buf []byte, offset int64) (int, error) {
 		ranges.Go(func() error {
 			return o.tier.request(timeout, func(ctx context.Context) error {
 				o.tier.reads.Add(1)
-				err := o.key.decrypt(part, from, o.FileBytes, func(offset, bytes int64) ([]byte, error) {
-					return o.tier.Bucket.GetRange(ctx, o.tier.name(o.Object), offset, bytes)
-				})
-				if errors.Is(err, os.ErrNotExist) {
+				data, err := o.tier.Bucket.GetRange(ctx, o.tier.name(o.Object), from, int64(len(part)))
+				if copy(part, data); errors.Is(err, os.ErrNotExist) {
 					o.missing.Store(true)
 					return nil
 				}

@@ -239,7 +239,6 @@ func TestOnlyTheSecondLoadWaitsForTheBucket(t *testing.T) {
 
 func TestAPurgeReachesTheBucket(t *testing.T) {
 	x, secret := newTiered(t, vfs.NewMem(), offload.AsItIs), []byte(noise(999))
-	x.store.tier.Unencrypted = func() bool { return true } // so that the secret can be searched for
 	check(x.Apply(appendPut(nil, testSlots.First, History, []byte("a secret2"), secret)))
 	stock(x.Bank, "new")
 	check(errors.Join(x.Freeze(nil).Write(), takeRole(x.Bank, offload.HomeUsers)))
