@@ -196,6 +196,7 @@ func TestAFirstTransactionIsRefusedIfTheWholeRegionHasRestarted(t *testing.T) {
 	}
 	restart(0)
 	nodes[0].dialNamed("ioredis").play(setBRuns)
+	restart(0) // which has since met a node that remembered
 	restart(1)
 	for _, port := range []*rig{nodes[0].rig, nodes[0].anyKey} {
 		port.dialNamed("ioredis").play(setB + " -> -TRYAGAIN: …restarted…\n" + setBRuns)

@@ -8,7 +8,7 @@ import redis.asyncio
 
 mode, host, port = sys.argv[1:]
 # The library lets some failures of a closed connection through as they are.
-ERRORS = (redis.RedisError, redis.exceptions.RedisClusterException, OSError, RuntimeError, AttributeError)
+ERRORS = (redis.RedisError, redis.exceptions.RedisClusterException, OSError, RuntimeError, AttributeError, TypeError)
 
 
 def describe(error):
