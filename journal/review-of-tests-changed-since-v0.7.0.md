@@ -24,3 +24,70 @@ Models that had written none of the fixes read each change to an existing test o
 Two limits of new tests had no good reason, and are gone. The simulation's `drawEpisode` readmitted a node only as an episode's last step. Most scripted runs were dated 2008, where generations ignore the date. Now only one seed in three is, which showed [one late failover](bug-overloaded-failover-is-late.md).
 
 `TestThePreviousReleaseIsUpgradedAndPutBackWithoutAStop` failed once on [work that did not land](work-that-did-not-land.md). That has not been reproduced. The test no longer prints a line for each stop, which had buried its cause.
+
+## From 5fdd89ba to 1ecede5a
+
+Each change to an existing test, script, checker or simulated fault was read by a model that did not write it. The verdicts come from reading, not from runs. The samples in `testdata/formats` were not read. What is not listed only gained cases or was refactored.
+
+### Looser than they need be
+
+| Test | How it is looser | What would be as strict |
+|---|---|---|
+| `TestAnyOldFoldersReturn` | Once clocks have gone back, any replica may stop on a conflict while folders are hidden, in every later episode too. | Only a given-up folder may stop. Check which node does, as `returnRegion` does. |
+| `TestAnOrderGivesUpSuchACopy` | It drops the audit of all earlier receipts. | The order does give up confirmed writes. Keep the receipt from before the old disks. |
+| `TestEveryListedMomentIsExactOrTheDamageIsNamed` | A lost list of erasures need not be named if its segment was never stored. Such a seed then tries no other list. | Nothing refers to that list, so the old test was wrong. Leave such lists out of the draw. None of 48 draws met one. |
+
+### Looser, with a reason
+
+| Test | How it is looser | Why |
+|---|---|---|
+| Bulk loads in `test/clients` | 2,000 confirmed writes count as progress, even if no pipeline is confirmed whole. | An overloaded node may refuse a part of each. The bounds on the counts are unchanged. |
+| `TestATransactionThatAMapHasPartedFromItsWatchIsRefused` | The other client connects before the `WATCH`. | The old test was right, and [a fix](bug-a-watch-was-lost-unnoticed.md) gave that behaviour up. Its case is back as `TestANewClientsTransactionRunsBesideASilentWatch`, expected to fail. |
+| `links/names_move.py`, two tests of addresses in `internal/node`, and two deleted tests of the resolver | A restarted gateway need not serve while name servers are silent. It must now never reach the original cluster. | The old tests were right, but gateways [no longer save addresses](bug-gateway-stays-without-name-servers.md). `links/restart_needs_the_name_servers.py` keeps the demand, and is listed as failing. |
+| The simulation's scripts | One seed in three is undated, where two were. Those with one seed have no undated run. | Real clusters are dated. Faults of ordering without a clock get fewer runs. |
+| `TestOverloadedFollowersStillReplaceADeadLeader` | It keeps its old dates, and so escapes that change. | Its bound is the same. [Other seeds are late](bug-overloaded-failover-is-late.md), which a test that is expected to fail shows. |
+| `TestRegionsComeAndGo` | Every ninth seed has one dark region, in place of clients and random faults. | Passing faults never showed [that stall](bug-region-dies-as-another-joins.md). The default seeds, 1 to 4, are unchanged, and never draw it. |
+| `TestEpochsFarAheadThatWereForgottenOutrankNobody` | It has 3 seeds, where 40 were searched. | It must now pass. The same script shows the loss in format 6 with one seed. |
+| The simulation's `drawOrder` | With over two regions, half the draws return a whole region in place of single folders. | It also draws repeated orders and wrong clocks. An order on an old folder with its old machine and note is no longer drawn, with no reason given. |
+| Two tests of imports from Homestead | One runs only with `--tag`. The other no longer resumes without a token. | Both gained cases, with no reason given for the lost ones. |
+
+### Changed, and as strict
+
+| Test | Change and reason |
+|---|---|
+| The simulation's crash | It tears a sector of the real log, and not one byte, [which was damage](bug-simulated-crash-left-damage.md). Another fault still draws the byte. The sector is inverted, where a real tear leaves old bytes or zeros. |
+| `TestANewLaneIsLeftToItsRegionForAWhile` | [A founding now waits](bug-founding-outran-a-region.md) for a late region. The old assertions hold for `start-empty`. |
+| The tests of rosters that cannot be saved | Writes must wait, where the roster had to vouch for nothing. |
+| `TestACursorBeyondALaneThatStartedEmptyIsRefusedWhateverItsEpoch` | Only a fresh leader refuses a far higher cursor. Another test demands `Unavailable` of other replicas. |
+| The test in `kin_test.go` that an earlier release is called | It gains a precondition, as its old expectation was the bug. |
+| `expectNoFewer` | It wants the last write's id, in place of a count. |
+| The test of clones amid an upgrade | It must now pass. The case that is expected to fail is now that of stale copies. |
+| `TestAStagedCopyThatIsKnownToBeDamagedIsMadeAgain` | It aims its damage at the copy, and not at the empty bank. |
+| `TestAFolderCountsOnlyWhereItLastServed` | Each case gets the first start's stamp back. |
+| `TestRestoringOrErasingAUserLeavesSendsAlone` | It passes `--break-sends`. The refusal has its own test. |
+| `TestASendRunsOnceThroughErasuresOfBothSides` | The receiver's clock is 2 s behind. It had relied on a send reviving an erased user. |
+
+Three loosenings were undone. redis-py's bulk load has 120 s again, and not 1,000, so the test of planned steps [does not pass with `-every-step`](leads.md). The rosters' test checks `OpenRoster`'s error again. `clients/ioredis_leaves_a_key_unprefixed.py` accepts no refusal, and is listed as failing again: its fix was taken out, with that fix's own tests.
+
+### From 675d569f to 5fdd89ba
+
+These had no second reader before. None is looser.
+
+| File | Verdict |
+|---|---|
+| `command/senders_test.go` | A test that was expected to fail is deleted. The fix purges the sender's shard after an upgrade, and `TestAShardThatSentBeforeAnUpgradeIsPurgedAfterIt` demands its tombstone. |
+| `command/patterns_test.go` | As strict. A script with forged patterns is now refused at its sender, and nothing of it may be sent. |
+| `restore/chosen_test.go` | The same assertions, and three more tests. |
+| `server/route_drain_test.go` | Stricter: the old case, and the same in one batch. |
+| `dev/ready.go` | Stricter. Only a region that asks for `declare-lost`, and awaits no member, gets it. |
+| `lib/kube.py` | It also runs the controller of disruptions. |
+| `restore/resumed_whole_restore_leaves_a_fence.py` | Stricter. It interrupts at the user's own fence, as the cluster's would trigger it too soon. |
+
+### Since that reading
+
+`TestAnyOldFoldersReturn` now lets only the nodes on old folders stop. These changes have had no second reader:
+
+- `TestAFirstTransactionIsRefusedIfTheWholeRegionHasRestarted` restarts both nodes together. It had restarted them in turn, which no longer counts, as that had refused transactions at every rolling restart.
+- `send_asyncio.py` [takes a `TypeError` for an unknown outcome](bug-asyncio-sender-dies.md).
+- `replication/stale_floor_after_lost_writes.py` first takes the one `BADTOKEN` that an open connection gets after an order.
+- `operator/drill_without_one_node_joins_production.py` ignores errors as it cleans up.

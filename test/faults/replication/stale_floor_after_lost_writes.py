@@ -38,6 +38,8 @@ with cluster("--port", "0", "--shards", "1", "--memory", "128MiB") as c:
     c.await_ready(60)
     time.sleep(12)
     print(subprocess.run([c.binary, "status", "--addr", c.nodes("eu-west")[0]["addr"]], capture_output=True, text=True).stdout)
+    told = europe("GET", key)  # an open connection hears of the order once
+    need(not isinstance(told, Error) or str(told).startswith("BADTOKEN"), told)
     answers = [timed_ms(lambda: europe(*command)) for command in (("GET", key), ("HS.HOME", key), ("SCAN", 0, "COUNT", 1))]
     print(*(f"{ms:5.0f} ms  {reply}" for reply, ms in answers), sep="\n")
     refused = sum(isinstance(reply, Error) for reply, _ in answers)
