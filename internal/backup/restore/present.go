@@ -16,6 +16,7 @@ import (
 	"github.com/homestead-db/homestead/internal/backup/archive"
 	"github.com/homestead-db/homestead/internal/backup/pull"
 	"github.com/homestead-db/homestead/internal/base/partition"
+	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/redis/command"
 	"github.com/homestead-db/homestead/internal/redis/event"
 	outcomes "github.com/homestead-db/homestead/internal/storage/once"
@@ -49,6 +50,9 @@ const onceIDPrefix = "restore "
 var errEmptied = errors.New("the cluster has been in use, and its sends or ONCE ids would make restored and repeated ones pass for having run; " +
 	"begin with a new cluster, or restore its users with --match '*'")
 
+var errUnexamined = errors.New("the cluster has been in use, and some shard has no node that can be reached directly, to compare its sends and ONCE ids with the backup's; " +
+	"run the command where it reaches the nodes, or begin with a new cluster")
+
 // refuseEmptied looks into a cluster that may have had the backup's users: the backup's own, or one that a restore has been to.
 func (j *job) refuseEmptied(ctx context.Context, a *archive.Archive) (err error) {
 	var f fence
@@ -63,8 +67,10 @@ func (j *job) refuseEmptied(ctx context.Context, a *archive.Archive) (err error)
 	}
 	if j.cluster.ReachesAllShards(ctx) {
 		err = j.refuseLeftovers(ctx, a)
-	} else if own {
-		err = errEmptied
+	} else if a.Same(&j.cluster.Origin) {
+		err = errUnexamined
+	} else {
+		err = j.refuseKnownSenders(ctx, a)
 	}
 	if note, _ := j.readNote(ctx); written(note) { // by another machine, just now
 		return nil
@@ -89,6 +95,28 @@ func (j *job) refuseLeftovers(ctx context.Context, a *archive.Archive) error {
 	})
 	if err == nil && len(left) > 0 {
 		return errEmptied
+	}
+	return err
+}
+
+// refuseKnownSenders needs only a gateway. It tells a cluster that was founded again from one that has had the backup's users, as restored folders have.
+func (j *job) refuseKnownSenders(ctx context.Context, a *archive.Archive) error {
+	if err := j.open(ctx, a); err != nil {
+		return err
+	}
+	err := j.pass(ctx, "verifying", a.AllShards(), func(ctx context.Context, shard topology.Shard) error {
+		s := j.newSender(ctx)
+		err := j.moment.Each(ctx, shard, func(p *archive.Partition) error {
+			if command.DigestOfSends(p.Effects) == 0 {
+				return nil
+			}
+			u := &user{name: p.Name, Load: command.Load{ErasedAt: math.MaxInt64}}
+			return s.send(j.near, u.name, u.step(0, command.LoadCounter, nil), (*redis.Cmd).Err)
+		})
+		return cmp.Or(err, s.flush())
+	})
+	if redis.HasErrorPrefix(err, command.LoadSendsCode) {
+		return errUnexamined
 	}
 	return err
 }
