@@ -26,6 +26,7 @@ func (l *leader) DiskSummary(node topology.NodeID) *lane.DiskSummary {
 	if d, data := new(lane.DiskSummary), l.group.DiskSummary(node); data != nil && wire.Decode(data, d) == nil {
 		m := l.group.Bystander(node)
 		d.Member = lane.Member{Node: node, Forgot: m.Forgot, Since: lane.Generation(m.Since), Away: m.Away}
+		d.Outranks = l.group.OutrankedBy(node)
 		return d
 	}
 	return nil

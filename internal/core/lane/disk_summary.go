@@ -10,7 +10,10 @@ import (
 
 // A member that stands aside runs, but cannot take part. It can still say how far its disk goes. If
 // the reports of both rounds go as far, the recovery adopts all that the member could have given it,
-// and so need not wait for it, whoever else is in doubt. The cell still helps no other until it has recovered.
+// and so need not wait for it, whoever else is in doubt.
+//
+// Its cell helps others to recover only if the member is just like one that is present and lags: it has nothing
+// that the cell lacks, and its return could undo nothing that the cell has recorded for them.
 
 // A DiskSummary is no lower than anything that a member's disk has.
 type DiskSummary struct {
@@ -18,8 +21,10 @@ type DiskSummary struct {
 	Lineages   []Lineage
 	Renewals   Renewals
 	Membership membership.Membership
-	// Member is what the member's own cell knows of its folders, and is not sent.
+	// The rest is what the member's own cell knows of it, and is not sent.
 	Member Member
+	// Outranks says that its log would replace the cell's.
+	Outranks bool
 }
 
 // Code implements wire.Value.
@@ -74,7 +79,15 @@ func (t *LogSummary) raise(to LogSummary) {
 func (e *Replicator) unaccounted() []topology.NodeID {
 	return slices.DeleteFunc(e.Absent(), func(id topology.NodeID) bool {
 		d := e.env.DiskSummary(id)
-		return d != nil && len(d.Lanes) > 0 && e.reportsCover(d)
+		return d != nil && e.covers(d, e.bestReported(), e.reportedLineages(), e.knownRenewals())
+	})
+}
+
+// unmatched returns the absent members that keep the cell from helping another.
+func (e *Replicator) unmatched() []topology.NodeID {
+	return slices.DeleteFunc(e.Absent(), func(id topology.NodeID) bool {
+		d := e.env.DiskSummary(id)
+		return d != nil && !d.Outranks && e.covers(d, e.state.testify(), e.state.lineages, e.state.renewals)
 	})
 }
 
@@ -89,13 +102,16 @@ func (e *Replicator) bestReported() []LogSummary {
 	return best
 }
 
-func (e *Replicator) reportsCover(d *DiskSummary) bool {
-	lineages := e.reportedLineages()
+// covers reports whether a summary shows nothing beyond the given lanes, lineages and renewals.
+func (e *Replicator) covers(d *DiskSummary, lanes []LogSummary, lineages []Lineage, renewals Renewals) bool {
+	if len(d.Lanes) == 0 {
+		return false
+	}
 	d.Lanes, d.Lineages = fit(d.Lanes, len(e.lanes)), fit(d.Lineages, len(e.lanes))
-	for id, best := range e.bestReported() {
+	for id, best := range lanes {
 		if best.Promised < d.Lanes[id].Promised || best.Last.Before(d.Lanes[id].Last) || !lineages[id].covers(d.Lineages[id]) {
 			return false
 		}
 	}
-	return e.knownRenewals().covers(d.Renewals) && e.membership.Covers(d.Membership)
+	return renewals.covers(d.Renewals) && e.membership.Covers(d.Membership)
 }

@@ -75,7 +75,7 @@ func (e *Replicator) meetOutsider(p *peer, message wire.Value) {
 	case *RecoveryRequest:
 		// An empty cell on machines that have served may only lack the folders which show that it counts.
 		if !e.present(e.self) && e.env.Leads() && (e.state.HasEntries() || !e.env.HasServed()) {
-			e.env.Send(p.region, &Report{Nonce: m.Nonce, Absent: e.Absent()})
+			e.env.Send(p.region, &Report{Nonce: m.Nonce, Absent: e.unmatched()})
 		}
 	}
 }
