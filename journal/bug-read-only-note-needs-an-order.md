@@ -20,6 +20,6 @@ Three smaller faults went with it:
 
 Those three come from reading, and have no test.
 
-**Cost.** A node whose note becomes read-only steps aside, as for a frozen disk, where it used to serve. If that happens on all machines, the cluster stops until the notes are writable. So does a shard whose last entry before a power cut only that node has, or that has [such nodes in two regions](bug-two-read-only-notes-stop-every-region.md) after one. Status says so, and no restart or order is needed.
+**Cost.** A node whose note becomes read-only steps aside, as for a frozen disk, where it used to serve. If that happens on all machines, the cluster stops until the notes are writable. So does a shard whose last entry before a power cut only that node has, or whose best logs in [two regions](bug-two-read-only-notes-stop-every-region.md) are on such nodes. Status says so, and no restart or order is needed.
 
 **Tests.** `TestAFolderNeverGetsAheadOfARosterThatVouchesForIt`, `TestARosterThatTakesNoContentHoldsUpWrites`, `TestARosterThatWasOutOfSightVouchesForNoLaterFolder`, `TestAReadOnlyNoteHoldsUpNoRecovery`, `TestARecoveryWaitsForAWriteBehindAReadOnlyNote`, and in `folders/`: `unreadable_note_lets_snapshots_pass.py`, `one_read_only_note_stops_every_region.py`, `boot_with_a_read_only_note_is_never_forgiven.py` and `read_only_note_lets_snapshots_pass.py`.

@@ -1,26 +1,22 @@
-# After a power cut, read-only notes in two regions stop every region (open)
+# After a power cut, read-only notes in two regions stopped every region
 
 **Found by** a model, testing [the wait for a note](bug-read-only-note-needs-an-order.md), which caused it. v0.7.0 serves in 3 s, but its read-only notes then vouch for old snapshots, which is worse.
 
-**How it shows.** An idle cluster loses power. Two machines in different regions boot with their notes read-only. All folders are sound, but no region serves a shard that is on both until one of the notes can be written. Status names the notes. No write is lost. Had the two lost their disks instead, the cluster would serve, as rule 4 promises.
+**How it showed.** An idle cluster lost power. Two machines in different regions booted with their notes read-only. All folders were sound, but no region served a shard that was on both until one of the notes could be written.
 
-**Cause.** Each of the two replicas stands aside. `Awaited` (`lane/recovery.go`) excuses the cell's own absent member by its `DiskSummary`, but waits for all that another cell reports. And a cell with an absent member seals nothing for others (`onRecoveryRequest`). So the two cells wait for each other, and the third for both.
+**Cause.** Each of the two replicas stands aside, and a cell with an absent member sealed nothing for others. So the two cells waited for each other, and the third for both.
 
-**A cure that works, and is not fully tested.** A cell could help others as if it were complete, once its own state covers the absent member's summary. That member then has nothing that the cell's report lacks.
+**Fix.** Such a cell helps others, and witnesses a `vouch`, if its absent member is just like one that is present and lags (`unmatched`, in `lane/disk_summary.go`). That takes two things:
 
-- In `lane/disk_summary.go`, add `unmatched`. It is `unaccounted` without the other cells' reports: it compares a summary's lanes with `e.state.testify()`, and the rest with `e.state.lineages`, `e.state.renewals` and `e.membership`.
-- In `lane/recovery.go`, call it in place of `e.Absent()` in `onRecoveryRequest`, `payReport` and `report`. No message changes.
-- In the model `recovery`, let `inquire` hear a partial cell `c` if the budget has `Aside`, `c.log` is not before `c.absent.log`, and `c.absent.promised <= c.promised`.
+- The cell's own state covers the member's summary, so its report lacks nothing.
+- The member's log would not be the best if it returned. What the cell records for others thus lasts as in any other cell.
 
-With that, the test below serves, and the script passes twice, and also with `--each` and `--lost`. So do packages `lane` and `cell`, and the simulation's 36 other tests that match `ReadOnlyNote|Aside|Damaged|TestAnyOldFoldersReturn`. The model passes `TestTheRulesHold` and the large budget `aside`, of 62 million states.
+The model `recovery` already has that state, as a cell that is complete. No message is new. The leader asks the member to describe itself, which v0.7.0 does too.
 
-**What it still needs.**
+**A wrong first cure** had only the first condition, and passed the model and its tests. But a member with a better log makes its cell give up its provisional entries, and only lanes' entries are grafted. The cell would forget that another region had changed folders. The model has no renewals, so it could not show that.
 
-- The whole simulation, a cluster of mixed releases, and the rest of the model's tests. Its other large budget with `Aside` was cut off.
-- A test in which the member returns amid the recovery with the best log, so that its cell gives up seals that it has reported. Only the model has tried that.
-- Thought about `vouch`, as such a cell now also witnesses one. The model's `vouch` was not changed to match.
-- `outsiders.go` and `DeclareLost` still go by `Absent`. And two cells whose absent members each have more than the rest of their own cell would still wait, even if a third region has it all.
+**A lost write that came to light.** The leader judged such a member as it was when the cell formed, but believed its latest summary. If the member restarted without its folder, it had then neither forgotten nor anything to give, and a write in that folder was given up with no order for it. The leader now judges it anew at each start.
 
-**Tests.** `TestReadOnlyNotesInTwoRegionsHoldUpNoRecovery` and `folders/two_read_only_notes_stop_every_region.py`, which are expected to fail.
+**What is left.** Two cells still wait for each other if in both the member with the read-only note has the best log. Mending either note ends that.
 
-That cure is commit afb54215, which the next one takes out.
+**Tests.** In `sim/read_only_note_test.go`, `TestReadOnlyNotesInTwoRegionsHoldUpNoRecovery`, `TestACellWithAReadOnlyNoteWitnessesAVouch` and `TestAMemberThatLosesItsFolderWhileItStandsAsideHasForgotten` fail without the fix, and `TestACellHelpsNoOtherWhileTheBestLogStandsAside` fails with the first cure. `TestAnyNotesAreReadOnly` mends notes amid recoveries, and passed 600 seeds. `folders/two_read_only_notes_stop_every_region.py` has real processes.

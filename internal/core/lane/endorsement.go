@@ -59,6 +59,12 @@ func (e *Replicator) distrusts(p *peer, m *Report) bool {
 	return e.mayHaveMoved(p) && hasAmnesia(e.report(), e.self, e.knownRenewals().with(m.Renewals...))
 }
 
+// blocksFounding reports whether a cell that has resumed without any entry keeps the other of two from its first recovery.
+// Once it is in doubt too, the shard is vacant, and the order to found the cluster starts it again.
+func (e *Replicator) blocksFounding() bool {
+	return e.paired() && !e.state.HasEntries() && e.env.Unfinished() && len(e.Endorsers()) > 0
+}
+
 // Unendorsed returns the other region of two, if the cell's recovery waits for it to be endorsed.
 func (e *Replicator) Unendorsed() (region topology.Region, waits bool) {
 	return e.peers[0].region, e.waiting() && e.recovery.distrustful

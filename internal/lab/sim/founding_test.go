@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/call"
@@ -508,5 +509,46 @@ func TestAFoundingOutlivesAPowerCutBeforeItsLastRegionHasRecovered(t *testing.T)
 		w.run(second)
 		w.mustFound(w.gateway(usEast))
 		w.expectNext(euNorth, w.homed(euNorth, "user"), 0)
+	})
+}
+
+// The processes are killed at some moment after the first region's recovery, which the second may not have heard of.
+func TestARepeatedFoundingOfTwoRegionsNeedsNoVouch(t *testing.T) {
+	t.Parallel()
+	l := referenceLayout()
+	l.regions = 2
+	for seed := range uint64(8) {
+		w := newWorld(newRandom(seed), l, flaggedTrace())
+		w.unattended = true
+		if err := w.attempt(func() {
+			w.run(100 * millisecond)
+			w.found(w.nodes()[0])
+			w.until("the first recovery", func() bool { return w.coverage["the cell has recovered"] > 0 })
+			w.run(time.Duration(seed) * 50 * millisecond)
+			heal := w.apart(regions(usWest), bothWays, usEast)
+			w.run(second)
+			all(w.kill(w.nodes()...), heal)()
+			w.run(second)
+			w.mustFound(w.nodes()[0])
+			w.expectNext(usEast, w.homed(usEast, "user"), 0)
+			w.conclude()
+		}); err != nil {
+			t.Fatalf("seed %d: %v", seed, err)
+		}
+	}
+}
+
+// Every disk is lost before the first write, so the operator founds the cluster again.
+func TestTheOperatorEmptiesTheFoldersOfAnEarlierFounding(t *testing.T) {
+	t.Parallel()
+	playUnfounded(t, 1, func(w *world) {
+		w.unattended = false
+		w.until("a founding", func() bool { return w.nodesIn(usEast)[0].folder.founding.ID != 0 })
+		w.run(200 * millisecond)
+		remount := w.unmount(w.nodes()...)
+		w.await(recoveryTime, w.unsettled)
+		remount(w.nodesIn(usEast)...)
+		w.run(second)
+		w.expectSeen("operator: empty an earlier founding's folder")
 	})
 }

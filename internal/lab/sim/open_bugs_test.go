@@ -4,7 +4,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/lab/history"
 	"github.com/homestead-db/homestead/internal/lab/knownbug"
 )
@@ -49,35 +48,5 @@ func TestTakeoverOverVerySlowLinksNeverStalls(t *testing.T) {
 	playBug(t, "takeover-stalls-on-slow-links", l, "no write is taken", func(w *world) {
 		took := w.takeOverSlowly(20_000, 240<<10)
 		w.expect(took < 20*second, "no write is taken for %v", took)
-	})
-}
-
-// The first region restarts after its recovery, and before the second's.
-func TestARepeatedFoundingOfTwoRegionsNeedsNoVouch(t *testing.T) {
-	t.Parallel()
-	l := referenceLayout()
-	l.regions = 2
-	w := newWorld(newRandom(0), l, flaggedTrace())
-	w.unattended = true
-	var repeated *foundingOrder
-	if err := w.attempt(func() {
-		w.run(100 * millisecond)
-		w.found(w.nodes()[0])
-		w.until("the first recovery", func() bool { return w.coverage["the cell has recovered"] > 0 })
-		heal := w.apart(regions(usWest), bothWays, usEast)
-		w.run(second)
-		all(w.kill(w.nodes()...), heal)()
-		w.run(3 * second)
-		repeated = w.outcome(w.found(w.nodes()[0]))
-		w.command(usWest, call.Request{Kind: call.Vouch})
-		w.mustFound(w.nodes()[0])
-		w.expectNext(usEast, w.homed(usEast, "user"), 0)
-	}); err != nil {
-		t.Fatal(err)
-	}
-	knownbug.Expect(t, "founding-of-two-needs-a-vouch", func(t testing.TB) {
-		if repeated.err != nil {
-			t.Fatal(repeated.err)
-		}
 	})
 }
