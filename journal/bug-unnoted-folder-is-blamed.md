@@ -16,7 +16,7 @@ Such a node reads its roster, and takes shifts as any other does. It only does n
 
 ## Cost
 
-None in speed or format. A folder that served unnoted, and was then put aside while the cache still could not be written, passes the roster. The node warns of that, and the other nodes' stints still apply.
+None in speed or format. A node whose roster exists [now waits](bug-read-only-note-needs-an-order.md) until it can be written, and catches up only then.
 
 ## What failed
 
@@ -24,4 +24,4 @@ On paper: letting shift 0 pass. A copy from before an upgrade has it too.
 
 ## Tests
 
-`TestAFolderThatServedUnnotedIsAheadOfTheRoster`, and `operator/unwritable_cache_blames_the_last_folder.py`.
+`TestAFolderNeverGetsAheadOfARosterThatVouchesForIt`, and `operator/unwritable_cache_blames_the_last_folder.py`.

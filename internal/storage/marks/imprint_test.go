@@ -32,7 +32,7 @@ func TestAFolderCountsOnlyWhereItLastServed(t *testing.T) {
 		return table
 	}
 	noted := open(first).Imprint()
-	stamp, mask := readStamp(first.folder)
+	own, _ := readStamp(first.folder)
 	released := provenance.Imprint{Files: first.files, Founding: 0xabcdef, Place: 2} // as v0.6.0 left it, with its count of visits
 	for name, c := range map[string]struct {
 		change        func(*start)
@@ -46,7 +46,9 @@ func TestAFolderCountsOnlyWhereItLastServed(t *testing.T) {
 		"as a copy":                          {func(s *start) { s.files += 2 }, provenance.Elsewhere, provenance.Copy},
 		"restored":                           {func(s *start) { s.files, s.founding = 5, founding.NewID(2<<20, 6) }, provenance.Copy, provenance.Copy},
 	} {
-		stampFolder(first.folder, stamp, mask) // as each case follows the first start
+		if err := stampFolder(first.folder, own); err != nil { // as each case follows the first start
+			t.Fatal(err)
+		}
 		next := first
 		c.change(&next)
 		table := open(next)

@@ -49,7 +49,7 @@ func TestARosterOutlastsARebootAndIsOneFoldersAndFoundings(t *testing.T) {
 	if table.LastTerm(2) != 1<<63 || table.Supersedes(2, inShift(shift)) || !table.Supersedes(2, inShift(shift-1)) {
 		t.Errorf("the last term is %v, or the wrong shift is superseded", table.LastTerm(2))
 	}
-	for _, other := range []*Table{boot(folder, 8), boot(filepath.Join(folder, "other"), 7)} {
+	for _, other := range []*Table{boot(folder, 8), boot(t.TempDir(), 7)} {
 		if other.LastShift(2) != 0 {
 			t.Error("the shift counts against another cluster's folder")
 		}
@@ -187,7 +187,7 @@ func TestARosterThatWasOutOfSightVouchesForNoLaterFolder(t *testing.T) {
 		table := start(1)
 		table.note(0, inShift(5), 0)
 		path, _ := notePath("rosters", folder, "node")
-		stamp, mask := readStamp(folder)
+		own, _ := readStamp(folder)
 		hidden := os.Rename(path, path+".hidden")
 		if restarts {
 			table = start(1)
@@ -202,7 +202,7 @@ func TestARosterThatWasOutOfSightVouchesForNoLaterFolder(t *testing.T) {
 		if id := start(3).roster.ID; id == 1 || start(4).roster.ID != id {
 			t.Errorf("with a restart: %t, any snapshot since would pass, or the folder moves at every start", restarts)
 		}
-		if stampFolder(folder, stamp, mask); start(5).roster.ID != 1 {
+		if stampFolder(folder, own) != nil || start(5).roster.ID != 1 {
 			t.Error("the roster no longer vouches for a folder that has served under no other")
 		}
 	}

@@ -1,7 +1,6 @@
 package marks
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -30,13 +29,14 @@ const (
 // A rosterFile is overwritten in place, which costs one sync, and on most file systems no room. It may be nil.
 //
 // Once it has the roster's id, it vouches after a reboot for any folder that is not behind it. So from then on,
-// a save that fails waits until it succeeds.
+// a save that fails waits until it succeeds. So does any while the folder lacks the stamp, as an earlier file may vouch for it.
 type rosterFile struct {
 	folder, path string
 	// failed is told the first of a series of failures, and failing is about the last attempt.
-	failed  func(error)
-	failing atomic.Bool
-	vouches atomic.Bool
+	failed    func(error)
+	failing   atomic.Bool
+	vouches   atomic.Bool
+	unstamped atomic.Bool
 	// writingSince is when the write that is under way began, or nil.
 	writingSince atomic.Pointer[time.Time]
 	stop         context.CancelFunc
@@ -46,10 +46,10 @@ type rosterFile struct {
 	mu       sync.Mutex
 	content  []byte
 	from, to int // what is unsaved of it
+	id       uint64
 	// stamp is the content's, and spent says that some file has had it.
-	stamp []byte
+	stamp stamp
 	spent bool
-	mask  uint64
 }
 
 // OpenRoster returns that of the node with some identity, for whatever is mounted as some folder. It is in the user's
@@ -61,15 +61,21 @@ func OpenRoster(folder, identity string, id uint64, failed func(error)) (*Roster
 	r.ID = id
 	path, err := notePath("rosters", folder, identity)
 	if err != nil {
-		stampFolder(folder, newStamp(), 0)
-		return r, err
+		path = "" // and every rewrite says why
 	}
 	saved, unread := os.ReadFile(path)
 	f := &rosterFile{folder: folder, path: path, failed: failed, content: blankRecord(), stamp: stampIn(saved), spent: true}
-	f.vouches.Store(r.parse(string(saved)) || directio.Unreadable(unread))
-	copy(f.content, fmt.Sprintf(idLayout, r.ID))
-	f.mask = maskFor(folder, f.stamp)
-	r.ID ^= f.mask
+	hasID := r.parse(string(saved))
+	f.vouches.Store(hasID || directio.Unreadable(unread))
+	own, stamped := readStamp(folder)
+	if hasID {
+		r.ID ^= f.stamp.mask
+		if stamped && (own.file == 0 || own.file != f.stamp.file) {
+			own.mask = newInstance()
+		}
+	}
+	r.ID ^= own.mask
+	f.id, f.stamp.mask = r.ID, own.mask
 	for place, e := range r.entries {
 		f.put(e, place)
 	}
@@ -86,14 +92,18 @@ func (r *Roster) parse(saved string) (hasID bool) {
 	ids, _ := fmt.Sscanf(saved, idLayout, &r.ID) // or else it keeps the given one
 	previous := ""
 	for line := range strings.Lines(saved + "\n") {
-		var e entry
-		if _, err := fmt.Sscanf(previous, shiftLayout, &e.founding, &e.shard, &e.progress.Shift); err == nil {
+		if e, ok := parseShift(previous); ok && e.shard != stampShard {
 			_, _ = fmt.Sscanf(line, termLayout, &e.term, &e.progress.Last.Term, &e.progress.Last.Index) // or else it is v0.7.0's
 			r.raise(e)
 		}
 		previous = line
 	}
 	return ids == 1
+}
+
+func parseShift(line string) (e entry, ok bool) {
+	_, err := fmt.Sscanf(line, shiftLayout, &e.founding, &e.shard, &e.progress.Shift)
+	return e, err == nil
 }
 
 func blankRecord() []byte { return fmt.Appendf(nil, "%*s", recordBytes, "\n") }
@@ -115,7 +125,7 @@ func (f *rosterFile) put(e entry, place int) {
 
 func (f *rosterFile) isStamped() bool {
 	saved, _ := os.ReadFile(f.path)
-	return f.stamp != nil && bytes.Equal(stampIn(saved), f.stamp)
+	return f.stamp.file != 0 && stampIn(saved).file == f.stamp.file
 }
 
 // isAnother reports that a file which was out of sight is back. It reads without the lock, so as to delay no save.
@@ -123,7 +133,7 @@ func (f *rosterFile) isAnother() bool {
 	saved, err := os.ReadFile(f.path)
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return err == nil && !bytes.Equal(stampIn(saved), f.stamp)
+	return err == nil && stampIn(saved).file != f.stamp.file
 }
 
 // save returns once no earlier records can vouch for a folder, or the file has been stopped.
@@ -149,7 +159,9 @@ func (f *rosterFile) trySave() bool {
 	return !f.stuck()
 }
 
-func (f *rosterFile) stuck() bool { return f != nil && f.failing.Load() && f.vouches.Load() }
+func (f *rosterFile) stuck() bool {
+	return f != nil && f.failing.Load() && (f.vouches.Load() || f.unstamped.Load())
+}
 
 func (f *rosterFile) overwrite(records []byte, at int) error {
 	file, err := os.OpenFile(f.path, os.O_WRONLY|syncData, 0) // each time, as the cache may have been cleared
@@ -162,9 +174,10 @@ func (f *rosterFile) overwrite(records []byte, at int) error {
 
 func (f *rosterFile) rewrite() error {
 	if f.spent && !f.isStamped() {
-		f.stamp, f.spent = newStamp(), false
+		f.stamp.file, f.spent = newInstance(), false
 	}
-	copy(f.content[bytes.IndexByte(f.content, '\n')+1:recordBytes-1], f.stamp)
+	copy(f.content, blankRecord())
+	copy(f.content, fmt.Sprintf(idLayout, f.id)+f.stamp.String())
 	err := CheckNotes(f.folder)
 	if err == nil {
 		err = writeNote(f.path, f.content)
@@ -177,7 +190,9 @@ func (f *rosterFile) rewrite() error {
 		f.vouches.Store(true)
 	}
 	if err == nil || !f.vouches.Load() { // so the node goes on
-		stampFolder(f.folder, f.stamp, f.mask)
+		unsaved := stampFolder(f.folder, f.stamp)
+		f.unstamped.Store(unsaved != nil)
+		err = errors.Join(err, unsaved)
 	}
 	return err
 }
