@@ -26,4 +26,4 @@ A model that tested this found a false alarm. A node returned to an old folder, 
 
 **What no node can know.** If the original has neither started nor uploaded since the image was taken, and is not running, the clone is that machine after a reboot. It may then delete objects that it has rewritten. So may a clone that starts on an empty disk while its original is stopped. The original's followers then mend themselves from their leaders, which keep every file. v0.7.0 makes no claims.
 
-**Tests.** `TestACloneOfAMachineDeletesNothingOfItsOriginals`, `TestObjectsStillGoOnceANodeIsAlone`, `TestACloneLeavesANodeAloneThatItsOriginalHasGained` and `storage/cloned_machines_delete_the_real_history.py`.
+**Tests.** `TestACloneOfAMachineDeletesNothingOfItsOriginals`, `TestObjectsStillGoOnceANodeIsAlone`, `TestACloneLeavesANodeAloneThatItsOriginalHasGained` and `storage/cloned_machines_delete_the_real_history.py`. `TestACloneDeletesNothingOfAnOriginalThatIsStopped` is expected to fail.

@@ -39,7 +39,9 @@ So the host's noise hid most of it. Snapshots of running nodes that are put back
 
 ## What is left
 
-A snapshot that is put back with the machine's note still passes, and so can hide two missing folders. Take two runs. In one, the power fails at the moment of the snapshots, and one disk in each of two regions dies. In the other, the four go on to confirm writes, and then two machines are put back whole, and two lack their folders. Every bit that the nodes can read is the same. The first run must need no operator, so nothing can wait in the second.
+A snapshot that is put back with the machine's note still passes, and so can hide two missing folders. No fix is possible. Take two runs, in which one node in each of two regions has just synced an entry, and no other node has it. In one, the power fails, and those two disks die. In the other, a second node in each region syncs the entry too, and the write is confirmed. The power then fails, those two machines are put back whole to just before the entry, and the first two lack their folders. Every bit that the nodes can read is the same, even in the first two's notes. The first run has one lost disk in each region, and must need no operator, so nothing can wait in the second.
+
+For the same reason, a note that is ahead of its cell's best log proves nothing. One that also said what was committed would show older snapshots, but only while the missing folders' machines are there, and never the last write.
 
 ## Tests
 

@@ -2,12 +2,14 @@ package store
 
 import (
 	"errors"
+	"maps"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/homestead-db/homestead/internal/lab/knownbug"
 	"github.com/homestead-db/homestead/internal/storage/history"
 	"github.com/homestead-db/homestead/internal/storage/offload"
 )
@@ -69,6 +71,31 @@ func TestACloneOfAMachineDeletesNothingOfItsOriginals(t *testing.T) {
 			}
 			original.restart()
 			original.expectAll()
+		})
+	}
+}
+
+// The original has neither started nor uploaded since the image was taken.
+func TestACloneDeletesNothingOfAnOriginalThatIsStopped(t *testing.T) {
+	for name, start := range map[string]func(clone *claimant){
+		"on the image": (*claimant).uploadAgain,
+		"on an empty disk": func(clone *claimant) {
+			clone.open(vfs.NewMem())
+			clone.store.tier.Claim = &offload.Claim{Boot: 2, Save: func([]byte) error { return nil }}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			original := newClaimant(t)
+			clone := original.boot(2)
+			start(clone)
+			clone.tend()
+			original.restart()
+			got, err := dump(original.Bank)
+			knownbug.Expect(t, "cloned-machines-deleted-the-real-history", func(t testing.TB) {
+				if err != nil || !maps.Equal(got, original.want) {
+					t.Errorf("the original has %d of %d keys, with %v", len(got), len(original.want), err)
+				}
+			})
 		})
 	}
 }
