@@ -1,4 +1,4 @@
-# What a removed host, a bucket or a watcher of packets can still do
+# What a removed host or a watcher of packets can still do
 
 A model gathered these from the manual and the journal. **All are open,** and each test is expected to fail.
 
@@ -7,7 +7,4 @@ A model gathered these from the manual and the journal. **All are open,** and ea
 | Clients trust a removed member's certificate for its host name. | Only the client checks it, and the thief's server takes no orders from the cluster. So no server can fix it. Certificates that last hours would bound it, but need the authority's key on a running machine. | `TestClientsDistrustARemovedMember` |
 | `init` revokes no peer certificate of an outside authority. | Such a certificate need name only `peer.homestead`, and `init` never sees it. A removed member's is thus the same as a new member's, which must be admitted. [Changing the authority](../docs/security.md#certificates-from-outside) ends it. | None can tell the two apart |
 | A StatefulSet's pods can read each other's keys. | All its pods have one template, and so mount the same Secrets. A set for each pod would cure that, but changes the name of every running pod. Not tried. Any one key already gives all the data. | `TestAPodHasNoOtherPodsKey` |
-| Objects of history are neither encrypted nor signed. | Not tried. It needs a key that outlives every folder, as the backup's does, and sealed blocks that a range can be read from. | `TestObjectsOfHistoryAreEncrypted` |
 | A writer who sees packet sizes between regions learns whether a guess matches another write in the same entry. | Not tried. Compressing each partition's writes apart would cure it, and would lose what [different users' writes share](bytes-on-disk.md). | `TestAnEntrysSizeTellsNoWriterOfAnothersValue` |
-
-Commit d5e56548, which the next one takes out, encrypts objects of history from format 7, with AES-GCM and a key for each. The store's tests of buckets pass with it. `TestHistoryInABucket` and `storage/start_empty_deletes_given_up_history.py` search objects for plain text, and first need replacements that are as strict.

@@ -1,7 +1,6 @@
 package cluster
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -9,6 +8,7 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -23,6 +23,7 @@ import (
 	"github.com/homestead-db/homestead/internal/storage/bucket"
 	"github.com/homestead-db/homestead/internal/storage/bucket/buckettest"
 	"github.com/homestead-db/homestead/internal/storage/folder"
+	"github.com/homestead-db/homestead/internal/storage/offload/offloadtest"
 )
 
 // offloaded is a cluster of one shard, whose nodes reach a real S3 server with 100 ms added to each request.
@@ -31,6 +32,7 @@ type offloaded struct {
 	bucket  bucket.Bucket
 	founded founding.Record
 	down    *atomic.Bool
+	keys    offloadtest.Keyring
 	orders  map[string][]string // by home
 }
 
@@ -45,7 +47,7 @@ func invoiceOf(key string) string {
 
 func startOffloaded(t *testing.T) offloaded {
 	takeRoom(t)
-	address, w := buckettest.OpenS3(t), offloaded{down: new(atomic.Bool), orders: map[string][]string{}}
+	address, w := buckettest.OpenS3(t), offloaded{down: new(atomic.Bool), keys: offloadtest.Keyring{}, orders: map[string][]string{}}
 	parsed, _ := url.Parse(address)
 	server, _ := url.Parse(parsed.Query().Get("endpoint"))
 	forward := httputil.NewSingleHostReverseProxy(server)
@@ -80,10 +82,10 @@ func startOffloaded(t *testing.T) offloaded {
 	return w
 }
 
-func (w offloaded) files(node, pattern string) int {
+func (w offloaded) files(node, pattern string) []string {
 	paths, err := filepath.Glob(filepath.Join(w.cluster.NodesOf(node)[0].Dir, "store", "*", pattern))
 	w.must(err)
-	return len(paths)
+	return paths
 }
 
 // awaitRoles returns the one node of a region that has every file.
@@ -91,8 +93,8 @@ func (w offloaded) awaitRoles(region string) (whole string) {
 	w.Helper()
 	w.awaitReady()
 	w.eventually("the followers of "+region+" to offload", func() error {
-		all := slices.DeleteFunc(w.namesOf(region), func(node string) bool { return w.files(node, "*.remote") > 1 })
-		if len(all) != 1 || w.files(all[0], "*.remote") > 0 {
+		all := slices.DeleteFunc(w.namesOf(region), func(node string) bool { return len(w.files(node, "*.remote")) > 1 })
+		if len(all) != 1 || len(w.files(all[0], "*.remote")) > 0 {
 			return fmt.Errorf("%v have not", all)
 		}
 		whole = all[0]
@@ -122,21 +124,36 @@ func (w offloaded) folderOf(region string) string {
 	return fmt.Sprintf("history-%s/%v/%s/", w.cluster.ID, w.founded.ID, region)
 }
 
-// inBucket counts the objects that have some text.
-func (w offloaded) inBucket(text string) (n int) {
+// inBucket counts the objects, those that have some text, and those that may have it, as no stub of theirs has been seen.
+func (w offloaded) inBucket(text string) (all, with, unknown int) {
 	for _, node := range w.cluster.Nodes {
+		for _, path := range w.files(node.Name, "*.remote") {
+			stub, _ := os.ReadFile(path) // which may just have gone
+			w.keys.Learn(stub)
+		}
 		folder := w.folderOf(node.Region) + node.Name + "/"
 		objects, err := w.bucket.List(w.Context(), folder, "")
 		w.must(err)
 		for _, o := range objects {
-			if data, err := w.bucket.Get(w.Context(), folder+o.Name); err == nil && bytes.Contains(data, []byte(text)) {
-				n++
-			} else if !errors.Is(err, bucket.ErrNotFound) {
-				w.must(err)
+			data, err := w.bucket.Get(w.Context(), folder+o.Name)
+			if errors.Is(err, bucket.ErrNotFound) {
+				continue
+			}
+			w.must(err)
+			all++
+			if found, known := w.keys.Search(o.Name, data, []byte(text)); found {
+				with++
+			} else if !known {
+				unknown++
 			}
 		}
 	}
-	return n
+	return all, with, unknown
+}
+
+func (w offloaded) objects() int {
+	all, _, _ := w.inBucket("")
+	return all
 }
 
 func TestHistoryInABucket(t *testing.T) {
@@ -179,8 +196,8 @@ func TestHistoryInABucket(t *testing.T) {
 	user := w.orders[usWest][100]
 	await := func(there bool) {
 		w.eventually("the bucket", func() error {
-			if n := w.inBucket(invoiceOf(user)[:64]); n > 0 != there {
-				return fmt.Errorf("%d objects have the invoice", n)
+			if _, with, unknown := w.inBucket(invoiceOf(user)[:64]); with > 0 != there || !there && unknown > 0 {
+				return fmt.Errorf("%d objects have the invoice, and %d more may", with, unknown)
 			}
 			return nil
 		})
@@ -194,7 +211,7 @@ func TestHistoryInABucket(t *testing.T) {
 	t.Log("the cluster is restored from copies of its folders, and the original may be running elsewhere")
 	w.awaitRoles(usWest)
 	backup := w.backUpFolders()
-	original := w.inBucket("")
+	original := w.objects()
 	w.restoreFolders(backup)
 	w.fault("start", usWest, usEast)
 	w.awaitReady()
@@ -204,12 +221,12 @@ func TestHistoryInABucket(t *testing.T) {
 	restored.founded, err = folder.ReadFounding(w.cluster.Nodes[0].Dir)
 	w.must(err)
 	w.eventually("the restored cluster's own objects", func() error {
-		if restored.inBucket("") == 0 {
+		if restored.objects() == 0 {
 			return errors.New("it has none")
 		}
 		return nil
 	})
-	if w.awaitReady(); original == 0 || w.inBucket("") < original {
-		t.Errorf("%d of the original's %d objects are left", w.inBucket(""), original)
+	if w.awaitReady(); original == 0 || w.objects() < original {
+		t.Errorf("%d of the original's %d objects are left", w.objects(), original)
 	}
 }

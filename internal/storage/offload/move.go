@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
-	"io"
 	"os"
 	"slices"
 	"sync"
@@ -78,15 +77,16 @@ func (t *Tier) Pin(bank Bank, wanted []history.Extent, roomBytes func() int64) (
 
 func (t *Tier) upload(bank Bank, f *history.File, role Role) (err error) {
 	about := footer{Object: newObjectID(Origin{t.Owner(), t.BranchAt(bank.FirstSlot())}), FileBytes: f.Bytes, Salt: f.Salt, Role: role}
+	key := t.newKey()
 	t.claimUpload()
 	t.use(about.Object, 1)
 	defer t.use(about.Object, -1)
 	// The stub's making verifies the file, and so what was uploaded. It comes second, as it would be in vain while the bucket is down.
 	scratch := scratchFor(f)
 	defer t.fs.Remove(scratch) //nolint:errcheck // it has been renamed, or else a start deletes it
-	if err := t.put(f, about.Object); err != nil {
+	if err := t.put(f, about.Object, key); err != nil {
 		return err
-	} else if err := t.writeStub(scratch, bank, f, about); err != nil {
+	} else if err := t.writeStub(scratch, bank, f, about, key); err != nil {
 		return err
 	}
 	decided := false
@@ -115,12 +115,12 @@ func (t *Tier) replace(old, scratch, name string) error {
 	return nil
 }
 
-func (t *Tier) put(f *history.File, id objectID) error {
+func (t *Tier) put(f *history.File, id objectID, key objectKey) error {
 	source, done := f.Uncached()
 	defer done()
 	content := &fileReader{file: source}
 	err := t.request(uploadTimeout, func(ctx context.Context) error {
-		return t.Bucket.PutFrom(ctx, t.name(id), io.NewSectionReader(content, 0, f.Bytes))
+		return t.Bucket.PutFrom(ctx, t.name(id), key.encrypt(content, f.Bytes))
 	})
 	return cmp.Or(content.close(), err)
 }
@@ -152,7 +152,7 @@ func (r *fileReader) close() error {
 	return r.err
 }
 
-func (t *Tier) writeStub(path string, bank Bank, f *history.File, about footer) error {
+func (t *Tier) writeStub(path string, bank Bank, f *history.File, about footer, secret objectKey) error {
 	out, err := history.Append(t.fs, path, 0, pace.None{})
 	if err != nil {
 		return err
@@ -170,7 +170,7 @@ func (t *Tier) writeStub(path string, bank Bank, f *history.File, about footer) 
 	})
 	if err == nil {
 		about.DictionaryOffset = uint32(f.Dictionary.Offset())
-		err = w.finish(about)
+		err = w.finish(about, secret)
 	}
 	return errors.Join(err, out.Close())
 }

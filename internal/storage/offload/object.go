@@ -60,15 +60,7 @@ func (o *object) ReadAt(buf []byte, offset int64) (int, error) {
 		from := offset
 		offset += int64(len(part))
 		ranges.Go(func() error {
-			return o.tier.request(timeout, func(ctx context.Context) error {
-				o.tier.reads.Add(1)
-				data, err := o.tier.Bucket.GetRange(ctx, o.tier.name(o.Object), from, int64(len(part)))
-				if copy(part, data); errors.Is(err, os.ErrNotExist) {
-					o.missing.Store(true)
-					return nil
-				}
-				return err
-			})
+			return o.key.decrypt(part, from, o.FileBytes, func(offset, bytes int64) ([]byte, error) { return o.get(offset, bytes, timeout) })
 		})
 	}
 	switch err := ranges.Wait(); {
@@ -80,4 +72,20 @@ func (o *object) ReadAt(buf []byte, offset int64) (int, error) {
 		return len(wanted), io.EOF
 	}
 	return len(wanted), nil
+}
+
+// get returns a range of the object, as it is stored.
+func (o *object) get(offset, bytes int64, timeout time.Duration) (data []byte, _ error) {
+	err := o.tier.request(timeout, func(ctx context.Context) (err error) {
+		o.tier.reads.Add(1)
+		if data, err = o.tier.Bucket.GetRange(ctx, o.tier.name(o.Object), offset, bytes); errors.Is(err, os.ErrNotExist) {
+			o.missing.Store(true)
+			return nil
+		}
+		return err
+	})
+	if o.missing.Load() {
+		return nil, os.ErrNotExist
+	}
+	return data, err
 }

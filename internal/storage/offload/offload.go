@@ -37,6 +37,8 @@ type Config struct {
 	Serves   func(Branch) (bool, error)
 	// Claim is nil if no copy of the node could reach the bucket.
 	Claim *Claim
+	// Unencrypted, unless nil, reports that the node may yet go back to a release that reads only such objects.
+	Unencrypted func() bool
 }
 
 // A Tier is one store's use of a bucket. Any goroutine may use it.

@@ -45,10 +45,11 @@ func (h *Holding) Keeps() bool {
 	return h.role <= Everything && h.leaving == 0
 }
 
-// misplaced reports whether a file has to be uploaded or fetched. One with the wrong excerpt gets both in turn.
+// misplaced reports whether a file has to be uploaded or fetched. One with the wrong excerpt gets both in turn,
+// as does one that is yet to be encrypted.
 func (h *Holding) misplaced(f *history.File) bool {
 	if o, remote := f.Remote().(*object); remote {
-		return h.role != AsItIs && h.role != o.Role
+		return h.role != AsItIs && (h.role != o.Role || o.key == nil && o.tier.encrypts())
 	}
 	return h.role > Everything && h.pinned[f.Number] == 0 && f.Salt != 0
 }

@@ -20,7 +20,7 @@ import (
 // A stub names a file's object, and has an excerpt of the file: its dictionary, and the entries that the
 // replica's role keeps. It is
 //
-//	blocks | index | dictionary | zeros | footer
+//	blocks | index | dictionary | zeros | key | footer
 //
 // A block is entries, each after its offset in the file and its length. The index has each block's first
 // offset, and its own place in the stub. Those all take four bytes. None needs a checksum: an entry that is
@@ -28,8 +28,8 @@ import (
 const (
 	blockBytes = 16 << 10
 	pairBytes  = 8
-	// stubVersion is the format that the layout belongs to.
-	stubVersion = 6
+	// A stub's version is the format that its layout belongs to.
+	keylessVersion, keyedVersion = 6, 7
 )
 
 var order = binary.LittleEndian
@@ -75,16 +75,20 @@ func (w *stubWriter) add(offset int64, stored []byte) error {
 }
 
 // finish makes the stub durable.
-func (w *stubWriter) finish(f footer) error {
-	f.IndexAt, f.Indexed, f.Version = uint32(w.out.End()), uint32(len(w.index)/pairBytes), stubVersion
+func (w *stubWriter) finish(f footer, key objectKey) error {
+	f.IndexAt, f.Indexed, f.Version = uint32(w.out.End()), uint32(len(w.index)/pairBytes), keyedVersion
+	if key == nil {
+		f.Version = keylessVersion
+	}
 	f.DictionaryBytes = uint32(len(w.dictionary))
-	end := int(w.out.End()) + len(w.index) + len(w.dictionary) + footerBytes
-	return cmp.Or(w.out.Write(slices.Concat(w.index, w.dictionary, make([]byte, directio.RoundUp(end)-end), f.encode())), w.out.Sync())
+	end := int(w.out.End()) + len(w.index) + len(w.dictionary) + len(key) + footerBytes
+	return cmp.Or(w.out.Write(slices.Concat(w.index, w.dictionary, make([]byte, directio.RoundUp(end)-end), key, f.encode())), w.out.Sync())
 }
 
 // A stub is open. Any goroutine may read it.
 type stub struct {
 	footer
+	key  objectKey
 	file vfs.File
 	// index is read at the first lookup, and a follower makes none.
 	index func() []byte
@@ -100,8 +104,12 @@ func openStub(fs vfs.FS, path string) (_ *stub, err error) {
 	info, err := s.file.Stat()
 	if err == nil {
 		stored := s.read(max(0, info.Size()-int64(footerBytes)), int64(footerBytes))
-		if _, short := binary.Decode(stored, order, &s.footer); short != nil || string(s.encode()) != string(stored) || s.Version != stubVersion {
+		if _, short := binary.Decode(stored, order, &s.footer); short != nil || string(s.encode()) != string(stored) {
 			err = errBadStub
+		} else if s.Version != keylessVersion {
+			if s.key = s.read(max(0, info.Size()-int64(footerBytes)-keyBytes), keyBytes); s.Version != keyedVersion || len(s.key) < keyBytes {
+				err = errBadStub
+			}
 		}
 	}
 	if err != nil {

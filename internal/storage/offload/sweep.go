@@ -148,7 +148,7 @@ func (t *Tier) audit(banks []Bank) ([]bucket.Object, error) {
 	}
 	for i, bank := range banks {
 		for _, f := range expected[i] {
-			if o, remote := f.Remote().(*object); remote && sizes[o.Object.String()] != f.Bytes {
+			if o, remote := f.Remote().(*object); remote && sizes[o.Object.String()] != o.key.objectBytes(f.Bytes) {
 				o.missing.Store(true)
 				_ = bank.Reopen(f, func() (bool, error) { return false, bank.Note(f.Number.NotInBucket()) })
 			}

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"maps"
@@ -18,6 +17,7 @@ import (
 	"github.com/homestead-db/homestead/internal/storage/bucket/buckettest"
 	"github.com/homestead-db/homestead/internal/storage/history"
 	"github.com/homestead-db/homestead/internal/storage/offload"
+	"github.com/homestead-db/homestead/internal/storage/offload/offloadtest"
 )
 
 // offloadingTo has the keys that end in an even byte at home.
@@ -242,10 +242,18 @@ func TestAPurgeReachesTheBucket(t *testing.T) {
 	check(x.Apply(appendPut(nil, testSlots.First, History, []byte("a secret2"), secret)))
 	stock(x.Bank, "new")
 	check(errors.Join(x.Freeze(nil).Write(), takeRole(x.Bank, offload.HomeUsers)))
+	keys := offloadtest.Keyring{}
 	remains := func() (n int) {
+		for _, path := range filesIn(x.disk, x.dir, "*"+history.StubSuffix) {
+			keys.Learn([]byte(contentOf(x.disk, path)))
+		}
 		x.bucket.Edit(func(all map[string][]byte) {
-			for _, data := range all {
-				n += bytes.Count(data, secret[500:532])
+			for name, data := range all {
+				if found, known := keys.Search(name, data, secret[500:532]); !known {
+					t.Errorf("%s cannot be decrypted", name)
+				} else if found {
+					n++
+				}
 			}
 		})
 		for _, path := range filesIn(x.disk, x.dir, "*") {
