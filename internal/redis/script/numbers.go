@@ -140,3 +140,14 @@ func (m *machine) weigh(f lua.Frame) {
 		m.reserve(f, float64(bytes))
 	}
 }
+
+// A rand48 is the state of C's lrand48, in its low 48 bits. Redis keeps to that, so that a seed gives the same numbers everywhere.
+type rand48 uint64
+
+func (r *rand48) seed(seed uint32) { *r = rand48(seed)<<16 | 0x330e }
+
+// draw returns a number from 0 up to 1.
+func (r *rand48) draw() float64 {
+	*r = (*r*0x5deece66d + 0xb) & (1<<48 - 1)
+	return float64(*r>>17%math.MaxInt32) / math.MaxInt32
+}

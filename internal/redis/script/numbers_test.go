@@ -29,3 +29,13 @@ func TestNumbersAreAsInC(t *testing.T) {
 	expect(t, "return 5 + 'five'", "user_script:1: attempt to perform arithmetic on a string value")
 	expect(t, "return 2^nil", "user_script:1: attempt to perform arithmetic on")
 }
+
+// The results are Valkey's.
+func TestASeedGivesValkeysNumbers(t *testing.T) {
+	for seed, want := range map[string]string{
+		"0": "0.17082803611217 749902 43", "7": "0.26644419658298 682036 129", "-1": "0.30002572727391 45312 176", "1.9": "0.041630344484761 454493 417",
+		"2^32 + 7": "0.26644419658298 682036 129", "1e30": "0.17082803611217 749902 43", "'12'": "0.6204557403086 204988 479",
+	} {
+		expect(t, "math.randomseed("+seed+") return math.random() .. ' ' .. math.random(1e6) .. ' ' .. math.random(-5, 500)", want)
+	}
+}

@@ -2,7 +2,6 @@ package script
 
 import (
 	"math"
-	"math/rand/v2"
 	"strconv"
 	"strings"
 	"time"
@@ -26,11 +25,11 @@ func (m *machine) hostFunctions() functions {
 		},
 		"clock": func(f lua.Frame) lua.Outcome { return f.ReturnNumber(time.Since(m.started).Seconds()) },
 		"randomseed": func(f lua.Frame) lua.Outcome {
-			m.random.Seed(uint64(truncate(numberArg(f, 0))), 0)
+			m.random.seed(uint32(truncate(numberArg(f, 0))))
 			return f.Return()
 		},
 		"random": func(f lua.Frame) lua.Outcome {
-			draw, low, last := rand.New(&m.random).Float64(), 1.0, f.ArgumentCount()-1
+			draw, low, last := m.random.draw(), 1.0, f.ArgumentCount()-1
 			switch last {
 			case -1:
 				return f.ReturnNumber(draw)
