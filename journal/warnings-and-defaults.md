@@ -39,4 +39,4 @@ A model listed the manual's warnings at v0.7.0, and asked of each whether the pr
 | Connections outlast a leaked password. | That they outlast a change of password is promised, as [closing them makes stock clients resend writes](live-credentials.md#open-connections). Removing the user closes them everywhere. |
 | Backups by command, and data folders, are not encrypted. `homestead-config` has secrets. Metrics have no password. | Not tried. Refusing a backup without `--key-file` would stop the backups of those who follow the manual today. |
 | An import drops pins. | Not tried. A restore of a backup keeps them. |
-| Certificates, pods' keys and objects of history | [Open](bug-limits-of-trust.md) |
+| Certificates and pods' keys | [Open](bug-limits-of-trust.md) |

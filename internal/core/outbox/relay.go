@@ -95,6 +95,7 @@ type knowledge struct {
 	changed lane.Vector
 	// behindSince is when progress last moved, or had nothing to do. This replica steps in after patience.
 	behindSince, patience time.Duration
+	retirements           retirements
 }
 
 // New returns a relay, which needs a Reset.
@@ -295,6 +296,9 @@ func (r *Relay) Tick(now time.Duration) {
 	}
 	r.tickRepair(onDuty, now)
 	r.tickLanes(now)
+	if onDuty {
+		r.tickRetired(now)
+	}
 	if r.courier != nil {
 		r.courier.tick(now, date)
 	}

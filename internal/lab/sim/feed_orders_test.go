@@ -196,6 +196,37 @@ func TestAHalfDroppedFeedIsNotSilent(t *testing.T) {
 	})
 }
 
+// That release's order gives the lanes their catalogs first, and here it fails before it comes to the streams.
+func TestAFeedThatV070HasHalfDroppedIsNotSilent(t *testing.T) {
+	t.Parallel()
+	playOn(t, twoShardLayout(), 1, func(w *world) {
+		const key = "feed:{f:0}"
+		for stopped := range topology.Shard(2) {
+			w.feedOrder("CREATE", "f", "MATCH", "*", "STREAMS", "1")
+			w.answerTo(call.Write, key, "XGROUP", "CREATE", key, "g", "0")
+			w.run(5 * second)
+			_, _ = outbox.Admin{Cluster: w.cluster, Lanes: w.gateway(usWest).confirmLanes, Do: func(calls []*call.Call) {
+				for _, c := range calls {
+					if isOp(c, events.Remove) {
+						c.Outcome, c.Reply = call.Answered, resp.AppendBulkString(nil, "")
+					} else if c.Outcome = call.Unknown; !isOp(c, events.Install) || w.cluster.ShardOf(c.Slot) == stopped {
+						w.callAll(w.gateway(usWest), c)
+					}
+				}
+			}}.Run(wordsOf([]string{"DROP", "f"}))
+			user := w.userIn(usWest, stopped)
+			w.answerTo(call.Write, user, "SET", user, "missed")
+			w.await(recoveryTime, func() string {
+				if !w.answerTo(call.Write, key, "XREADGROUP", "GROUP", "g", "c", "STREAMS", key, ">").IsError() {
+					return fmt.Sprintf("the reader gets neither the write to shard %d nor an error", stopped)
+				}
+				return ""
+			})
+			w.feedOrder("DROP", "f")
+		}
+	})
+}
+
 func TestAFeedCanBeDroppedOnFullDisks(t *testing.T) {
 	t.Parallel()
 	playOn(t, twoShardLayout(), 1, func(w *world) {
