@@ -31,7 +31,7 @@ func (k Keyring) Search(name string, object, text []byte) (found, known bool) {
 		return false, false
 	}
 	aead, _ := cipher.NewGCM(block) // which takes any AES
-	var file []byte
+	file := make([]byte, 0, len(object))
 	var number uint64
 	for record := range slices.Chunk(object, encryptedRecord) {
 		if file, err = aead.Open(file, binary.LittleEndian.AppendUint64(make([]byte, 4), number), record, nil); err != nil {
