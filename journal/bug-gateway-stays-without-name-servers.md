@@ -10,4 +10,6 @@
 
 **The cost.** A gateway that restarts during an outage of all name servers serves nobody until that ends, as was already so after a reboot. If it listens at a name, it exits. So `links/restart_needs_the_name_servers.py` now fails, and passes only with `--nodes`. A gateway that keeps running stays with its cluster, as any client's open connection does.
 
+Two ways to have both were weighed later, and neither is safe. Saved addresses could count only after a crash, but an operator may restart a gateway with SIGKILL. Or the nodes at those addresses could confirm that they still have their names, but they cannot look them up either.
+
 **Tests.** `TestAGatewayWithoutNameServersLeavesAClusterThatItsNamesHaveLeft` and `links/names_move.py`.

@@ -101,6 +101,8 @@ func (n *node) reportFounding(s *status.Node) bool {
 	id := n.host.Founding().ID()
 	if id != 0 {
 		s.Founding = id.String()
+	} else if n.config.IsGateway() {
+		s.Waiting = append(s.Waiting, status.Wait{For: status.Unreached})
 	} else if n.host.Founding().HasData {
 		s.Waiting = append(s.Waiting, status.Wait{For: status.Unrecorded})
 	} else if where := n.host.Founding().Misplaced; where != "" {

@@ -159,15 +159,16 @@ func TestAGatewayIsReadyWhileItReachesCells(t *testing.T) {
 	w.must(err)
 	defer func() { w.must(gateway.Stop()) }()
 	client := w.connect(gateway.Addr)
-	awaitReady := func(want bool) {
+	awaitReady := func(want bool) (s status.Node) {
 		w.eventually("the gateway's readiness to change", func() error {
-			var s status.Node
+			s = status.Node{}
 			reply, err := client.Do(t.Context(), "HS.ADMIN", "STATUS").Text()
 			if err != nil || json.Unmarshal([]byte(reply), &s) != nil || s.Ready != want {
 				return fmt.Errorf("it says %s, %v", reply, err)
 			}
 			return nil
 		})
+		return s
 	}
 	awaitReady(true)
 	w.fault("kill", usWest)
@@ -175,6 +176,15 @@ func TestAGatewayIsReadyWhileItReachesCells(t *testing.T) {
 	awaitReady(false)
 	w.fault("heal")
 	awaitReady(true) // by way of another region
+
+	w.fault("cut", usWest)
+	w.must(gateway.Stop())
+	restarted, err := w.cluster.StartGateway(t.Context(), usWest, devtest.Binary(t))
+	w.must(err)
+	gateway, client = restarted, w.connect(restarted.Addr)
+	if s := awaitReady(false); !slices.ContainsFunc(s.Waiting, func(w status.Wait) bool { return w.For == status.Unreached }) {
+		t.Errorf("a gateway that has reached no node waits for %v", s.Waiting)
+	}
 }
 
 func (w world) awaitStatus(what string, holds func(status.Cluster) bool) {

@@ -7,9 +7,12 @@ import (
 	"strings"
 )
 
-// Unfounded is what a process waits for while it knows of no node that has data.
+// Unfounded is what a node waits for while it knows of no node that has data.
 const Unfounded = "the cluster's data, which no running node has: if the cluster is new, found it with `homestead found`; " +
 	"if not, its folders are missing, so stop every node, mount their volumes or mend their `dir`, and start them"
+
+// Unreached is what a gateway waits for instead, as it cannot tell empty nodes from those that it does not reach.
+const Unreached = "a node that has the cluster's data: check that this gateway can look up and reach the nodes, and ask one of those for its status"
 
 // Unrecorded is what a node waits for instead, if its own folder has data.
 const Unrecorded = "its file `founding`, as its folder has data and no record of which founding that is of: " +
