@@ -37,6 +37,6 @@ A model listed the manual's warnings at v0.7.0, and asked of each whether the pr
 | Empty one folder at a time. Keep `XDG_CACHE_HOME`. Restart no whole regions while one is down. | The shards wait for an order, and give up nothing by themselves. |
 | `regions remove` and `finish-upgrade` cannot be undone. The process may use twice `memory`. | None loses data, answers wrongly or leaks. |
 | Connections outlast a leaked password. | That they outlast a change of password is promised, as [closing them makes stock clients resend writes](live-credentials.md#open-connections). Removing the user closes them everywhere. |
-| Backups by command, and data folders, are not encrypted. `homestead-config` has secrets. Metrics have no password. | Not tried. Refusing a backup without `--key-file` would stop the backups of those who follow the manual today. |
+| Backups by command, and data folders, are not encrypted. `homestead-config` has secrets. Metrics have no password. | No default can close these while programs that follow v0.7.0's manual must work. Its scraper sends the same bytes as a stranger, and its restore without `--key-file` has only what any reader of the bucket has. A node starts unattended, so the key of its folder would lie on the same machine. `guards/strangers_read_metrics_and_files.py` is expected to fail. |
 | An import drops pins. | Not tried. A restore of a backup keeps them. |
 | Certificates and pods' keys | [Open](bug-limits-of-trust.md) |

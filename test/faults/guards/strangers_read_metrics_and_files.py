@@ -1,0 +1,17 @@
+"""A cluster has TLS and users, and is backed up without --key-file. Someone with no password reads its metrics, a data folder and the backup.
+Each must give them nothing."""
+from lib.real import *
+
+SECRET = "Tulip-Street-7741"
+
+
+def has_secret(folder):
+    return subprocess.run(["grep", "-rqaF", SECRET, folder], env={**os.environ, "LC_ALL": "C"}).returncode == 0
+
+
+with real(shards=1, tls=True, regions=("west", "east")) as c:
+    until_answered(lambda: c.conn("west-1")("SET", "address", SECRET), 20, "the trial is void: the write was refused")
+    failed, output = c.run("west-1", "backup", "create", "--to", f"file://{c.dir}/backup")
+    need(not failed, f"the trial is void: {output}")
+    readable = {"the metrics": "homestead_cells_led" in c.http("west-1", "/metrics"), "a data folder": has_secret(c.data("west-1")), "the backup": has_secret(f"{c.dir}/backup")}
+    need(not any(readable.values()), f"a stranger can read {[name for name in readable if readable[name]]}")
