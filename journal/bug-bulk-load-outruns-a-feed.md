@@ -10,6 +10,6 @@ A model found it, testing feeds, with `test/faults/events/bulk_load_outruns_a_fe
 
 **Cost.** Such a load goes at the feed's speed, and some of its writes get `TRYAGAIN`.
 
-**What is left.** A feed that stands still holds up no write, so a long outage of a stream still ends in a gap. Waiting there would let one stream stop every shard's writes, and the deletions that make room for it on a full disk. Writes that match no feed are never held, so they can still push a backlog out of the log. With several feeds, so can a long flood of writes that are no bulk load, as their share is not divided.
+**What is left.** A feed that stands still holds up no write, so a long outage of a stream still ends in a gap. Waiting there would let one stream stop every shard's writes, and the deletions that make room for it on a full disk. Writes that match no feed are never held, so they can still push a backlog out of the log. With several feeds, so can a long flood of writes that are no bulk load, as their share is not divided. Dividing it would refuse small writes on a busy node with many feeds, as a second of its log then fills that share. The last part of `TestAFeedThatHasLostChangesGivesAnError` is expected to fail.
 
 **Tests.** `TestWritersDoNotOutrunAFeed`, `TestABulkLoadLeavesRoomForEachFeedsCopy`, `TestABacklogThatTheLogHasLostHoldsUpNoWrite`, `events/several_feeds_push_out_their_own_backlog.py` and `events/stalled_feed_refuses_all_writes.py`.

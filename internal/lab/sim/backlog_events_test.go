@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/homestead-db/homestead/internal/core/call"
+	"github.com/homestead-db/homestead/internal/lab/knownbug"
 	events "github.com/homestead-db/homestead/internal/redis/event"
 )
 
@@ -51,6 +52,8 @@ func TestABacklogOfSendsDrainsOverASlowLink(t *testing.T) {
 	t.Parallel()
 	l := roomyLayout()
 	l.shards = 6
+	var failed float64
+	var took time.Duration
 	playOn(t, l, 1, func(w *world) {
 		const sends = 40
 		defer w.throttleWest(megabyte)()
@@ -64,7 +67,16 @@ func TestABacklogOfSendsDrainsOverASlowLink(t *testing.T) {
 		for some := range slices.Chunk(calls, 5) {
 			w.callAll(w.gateway(euWest), some...)
 		}
-		w.awaitBacklog(time.Minute, "LLEN", keys, sends)
+		began := w.now
+		failed = w.awaitBacklog(time.Minute, "LLEN", keys, sends)
+		took = w.now - began
+	})
+	t.Run("at its speed, and failing no other write", func(t *testing.T) {
+		knownbug.Expect(t, "backlog-of-events-collapses-a-link", func(t testing.TB) {
+			if failed > 0 || took > 10*second {
+				t.Errorf("8 MB took %v, and %.2f of a visitor's writes failed", took, failed)
+			}
+		})
 	})
 }
 

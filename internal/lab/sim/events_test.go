@@ -18,6 +18,7 @@ import (
 	"github.com/homestead-db/homestead/internal/core/cell"
 	"github.com/homestead-db/homestead/internal/core/outbox"
 	"github.com/homestead-db/homestead/internal/core/stream"
+	"github.com/homestead-db/homestead/internal/lab/knownbug"
 	"github.com/homestead-db/homestead/internal/lab/market"
 	"github.com/homestead-db/homestead/internal/redis/command"
 	events "github.com/homestead-db/homestead/internal/redis/event"
@@ -322,6 +323,7 @@ func TestAnIdleFeedLetsItsShardsRest(t *testing.T) {
 // The stream's home takes no writes while its disks are full, so deletions wait in the logs, and may overrun those.
 func TestAFeedThatHasLostChangesGivesAnError(t *testing.T) {
 	t.Parallel()
+	lost := false
 	for _, overrun := range []bool{true, false} {
 		l := crampedLayout()
 		l.keptSegments, l.limits.BatchBytes, l.limits.IndexBytes, l.limits.RelayBytes = 4, 256, 1<<20, 1<<10
@@ -353,13 +355,21 @@ func TestAFeedThatHasLostChangesGivesAnError(t *testing.T) {
 			makeRoom()
 			w.await(2*time.Minute, func() string {
 				reply, _ := w.askAny(call.StrongRead, key, "XREAD", "STREAMS", key, after)
-				if overrun && strings.HasPrefix(string(reply.Bytes), "GAP") || !overrun && strings.Count(string(reply.Bytes), "version") == 2*keys-1 {
+				gap := strings.HasPrefix(string(reply.Bytes), "GAP")
+				if lost = lost || gap; overrun && gap || !overrun && strings.Count(string(reply.Bytes), "version") == 2*keys-1 {
 					return ""
 				}
 				return fmt.Sprintf("the feed has %d changes: %.100s", strings.Count(string(reply.Bytes), "version"), reply)
 			})
 		})
 	}
+	t.Run("but an outage of its stream loses none", func(t *testing.T) {
+		knownbug.Expect(t, "bulk-load-outruns-a-feed", func(t testing.TB) {
+			if lost {
+				t.Error("the logs have moved on")
+			}
+		})
+	})
 }
 
 // A restore cuts each shard by the dates of its own entries. Here regions' clocks are as far apart as they may be.
