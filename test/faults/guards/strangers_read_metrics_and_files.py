@@ -10,7 +10,8 @@ def has_secret(folder):
 
 
 with real(shards=1, tls=True, regions=("west", "east")) as c:
-    until_answered(lambda: c.conn("west-1")("SET", "address", SECRET), 20, "the trial is void: the write was refused")
+    value = SECRET + os.urandom(4000).decode(errors="surrogateescape")  # noise is not compressed, so grep can find the text
+    until_answered(lambda: c.conn("west-1")("SET", "address", value), 20, "the trial is void: the write was refused")
     failed, output = c.run("west-1", "backup", "create", "--to", f"file://{c.dir}/backup")
     need(not failed, f"the trial is void: {output}")
     readable = {"the metrics": "homestead_cells_led" in c.http("west-1", "/metrics"), "a data folder": has_secret(c.data("west-1")), "the backup": has_secret(f"{c.dir}/backup")}
