@@ -6,8 +6,12 @@
 
 **Cause.** A missing counter of sends was taken for a user who is new to the cluster. An import brings keys without counters.
 
-**Fix.** That holds only without `--replace`, where the keys must be vacant. The cost is that with both flags, a user with earlier sends needs `--break-sends` even if they are new.
+**A fix that fell short.** It believed that only without `--replace`. A user whose first send came after the moment still passed, with no counter on either side. So did one who had paid by deleting the key that `--match` chose.
 
-**What is left.** By reading, a user whose first send came after the moment has no counter on either side, and passes. An import that carried the counters would cure that.
+**Fix.** A user from another cluster's backup passes if the counter here equals the backup's, which is a date and so no coincidence. Without a counter here they pass only if they have no key at all. Their home tests that in the write that restores them.
 
-**Tests.** `TestRestoringOneUserKeepsTheTotalOfTheirSends`, and `restore/other_cluster_restore_refunds_a_buyer.py`.
+An import could carry the counters instead. But that needs the `admin` right, and does nothing for keys that came by an export, or by v0.7.0's import.
+
+**Cost.** To replace another cluster's user who has never had a send takes `--break-sends`, even if they came by a whole restore. A user who is new needs no flag, with or without `--replace`.
+
+**Tests.** `TestRestoringOneUserKeepsTheTotalOfTheirSends`, `TestAUserWhoseSendsHaveArrivedMayBeNewToACluster`, and `restore/other_cluster_restore_refunds_a_buyer.py`, also with `--first`.

@@ -117,7 +117,8 @@ func reportRestore(cmd *cobra.Command, r restore.Result) error {
 		err = errors.Join(err, fmt.Errorf("left out partition %q; unless a client made it, the cluster was itself being filled at that moment, and lacked some keys", restore.NoteKey))
 	}
 	if r.WithSends > 0 {
-		err = errors.Join(err, fmt.Errorf("left %d partitions alone, such as %.64q, as they have made or received other sends than at that moment, whose other sides would stand: "+
+		err = errors.Join(err, fmt.Errorf("left %d partitions alone, such as %.64q, as they have made or received other sends than at that moment, or may have before they came to this cluster, "+
+			"and the other sides of those would stand: "+
 			"if those touch no chosen key, or you will settle them yourself, add --break-sends", r.WithSends, r.SendsExample))
 	}
 	if r.Exist > 0 {

@@ -180,8 +180,13 @@ func TestRestoringOneUserKeepsTheTotalOfTheirSends(t *testing.T) {
 		t.Errorf("restores that were refused have left %s", got)
 	}
 	moved := open(t, devtest.Start(t, dev.Options{Shards: 1, Workload: twoNearRegions()}).ManifestPath()) // with her keys and no counter, as after an import
+	there := []string{"restore", "--from", url, "--addr", moved.addrIn(usWest), "--other-cluster", "--partition"}
 	moved.surely(usWest, "SET", "{ann}", -10)
-	moved.expectTool(false, "add --break-sends", "restore", "--from", url, "--addr", moved.addrIn(usWest), "--replace", "--other-cluster", "--partition", "ann")
+	moved.expectTool(false, "add --break-sends", append(there, "ann", "--replace")...)
+	moved.surely(usWest, "SET", "{large}", -5) // whose first send came after the moment
+	moved.expectTool(false, "add --break-sends", append(there, "large", "--replace")...)
+	moved.expectTool(false, "add --break-sends", append(there, "large", "--match", "*1")...)
+	moved.expectTool(true, "of 1 partition", append(there, "bob", "--replace")...) // who is new
 	w.expectTool(true, "of 3 partitions", append(restore, "--match", "*", "--break-sends")...)
 	w.awaitText("[-5][5][<nil>]", balances)
 

@@ -164,7 +164,7 @@ func (s *sender) replace(to *load.Server, u *user) error {
 		return settle(s.replaceInSteps(to, u))
 	}
 	pieces = append(pieces, piece{}) // as there may be nothing to put
-	write := s.write(u, 0, s.unlessSent(u, s.makeRoom(u), u.step(mathrand.Uint64(), u.putStep(), pieces[0].effects))...)
+	write := s.write(u, 0, s.afterRoom(u, u.step(mathrand.Uint64(), u.putStep(), pieces[0].effects))...)
 	judge := func(reply *redis.Cmd) error {
 		err := reply.Err()
 		if leftKeys(reply) || errors.Is(err, errTooSlow) || redis.HasErrorPrefix(err, command.LoadTooLarge) || s.Replace && redis.HasErrorPrefix(err, command.LoadFencedCode) {
@@ -209,10 +209,10 @@ func (s *sender) putUnkeyed(to *load.Server, u *user) error {
 	ids := &user{Load: command.Load{Writes: u.Writes[:u.Unkeyed]}}
 	u.Writes, u.Unkeyed = u.Writes[u.Unkeyed:], 0
 	for i, piece := range ids.pieces(pieceBytes, pieceWrites) {
-		steps := s.unlessSent(u, u.step(0, command.LoadPut, piece.effects))
-		write := load.Atomically(u.name, nil, steps...)
+		put := u.step(0, command.LoadPut, piece.effects)
+		write := load.Atomically(u.name, nil, s.unlessSent(u, put)...)
 		if i == 0 && !u.replaces {
-			write = s.write(u, 0, append(steps, s.makeRoom(u))...)
+			write = s.write(u, 0, s.afterRoom(u, put)...)
 		}
 		if err := do(s.ctx, to, write...).Err(); err != nil {
 			return err
@@ -228,14 +228,14 @@ func (s *sender) replaceInSteps(to *load.Server, u *user) error {
 	if u.replaces {
 		return s.writeFenced(to, u, nonce, once(u, s.unlessSent(u, fence)...))
 	}
-	return s.writeFenced(to, u, nonce, s.write(u, 0, s.unlessSent(u, fence, s.makeRoom(u))...))
+	return s.writeFenced(to, u, nonce, s.write(u, 0, s.afterRoom(u, fence)...))
 }
 
 // inherit finishes a user, if a whole restore that was given up has left them half written.
 func (s *sender) inherit(to *load.Server, u user) error {
 	nonce := mathrand.Uint64() | 1
 	u.replaces, u.Sending = true, true // as restored sends may be waiting at their fence
-	return s.writeFenced(to, &u, nonce, once(&u, s.unlessSent(&u, u.step(nonce, command.LoadInherit, nil))...))
+	return s.writeFenced(to, &u, nonce, once(&u, append([]load.Command{u.step(nonce, command.LoadInherit, nil)}, s.unlessSent(&u)...)...))
 }
 
 // writeFenced begins with the write that fences a user. An interruption waits for it from then on.

@@ -67,7 +67,7 @@ func (j *job) refuseEmptied(ctx context.Context, a *archive.Archive) (err error)
 	}
 	if j.cluster.ReachesAllShards(ctx) {
 		err = j.refuseLeftovers(ctx, a)
-	} else if a.Same(&j.cluster.Origin) {
+	} else if !j.foreign {
 		err = errUnexamined
 	} else {
 		err = j.refuseKnownSenders(ctx, a)

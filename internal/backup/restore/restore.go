@@ -85,6 +85,7 @@ type job struct {
 	moment  *archive.Moment
 	cluster *pull.Cluster
 	fences  bool
+	foreign bool // the backup is of another cluster
 	raised  bool // it has ordered the cluster's fence up
 	lease   *lease
 	near    *load.Server
@@ -116,6 +117,7 @@ func Run(ctx context.Context, a *archive.Archive, target redis.Options, o Option
 	}
 	defer j.close()
 	j.near.OnAbandoned(j.noteAbandoned)
+	j.foreign = !a.Same(&cluster.Origin)
 	whole := len(o.Partitions) == 0 && o.Pattern == nil
 	switch {
 	case j.fences && j.near.Format() < fencesFormat:
@@ -127,7 +129,7 @@ func Run(ctx context.Context, a *archive.Archive, target redis.Options, o Option
 		err = j.restoreWhole(ctx, a)
 	case len(o.Shards) > 0:
 		err = errors.New("--shards is only for a whole restore")
-	case !a.Same(&cluster.Origin) && !o.OtherCluster:
+	case j.foreign && !o.OtherCluster:
 		err = fmt.Errorf("the backup is of another cluster (%.64q, founding %.64q); if you mean that, add --other-cluster", a.Cluster, a.Founding)
 	default:
 		j.dialHomes(ctx, cluster, target)

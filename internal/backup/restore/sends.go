@@ -3,6 +3,7 @@ package restore
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/homestead-db/homestead/internal/backup/archive"
 	"github.com/homestead-db/homestead/internal/redis/command"
@@ -14,18 +15,26 @@ import (
 
 const errOtherSends load.Refusal = command.LoadSendsCode
 
-// unlessSent adds the step by which a user's home tests that.
+// unlessSent puts the step by which a user's home tests that before some others.
 func (j *job) unlessSent(u *user, steps ...load.Command) []load.Command {
 	if j.BreakSends || !j.fences {
 		return steps
 	} else if j.mayBeNew(u) {
-		return append(steps, u.step(0, command.LoadCounterIfAny, u.Counter))
+		return slices.Insert(steps, 0, u.step(0, command.LoadCounterIfAny, u.Counter))
 	}
-	return append(steps, u.step(0, command.LoadCounter, u.Counter))
+	return slices.Insert(steps, 0, u.step(0, command.LoadCounter, u.Counter))
 }
 
-// mayBeNew reports whether a user may come to a cluster that has had none of their sends. One who is replaced may have been imported with later ones.
-func (j *job) mayBeNew(u *user) bool { return j.OtherCluster && !j.Replace && !u.Sending }
+// afterRoom puts both unlessSent and makeRoom before some steps. The first must see the keys, but a user who has some is reported for that.
+func (j *job) afterRoom(u *user, steps ...load.Command) []load.Command {
+	if u.replaces {
+		return j.unlessSent(u, slices.Insert(steps, 0, j.makeRoom(u))...)
+	}
+	return slices.Insert(j.unlessSent(u, steps...), 0, j.makeRoom(u))
+}
+
+// mayBeNew reports whether a user may come to a cluster that has had none of their sends.
+func (j *job) mayBeNew(u *user) bool { return j.foreign && !u.Sending }
 
 // captureSends is for a moment from before format 7. The sends that were received in an earlier one show only in a copy of the shard.
 func (j *job) captureSends(ctx context.Context) error {

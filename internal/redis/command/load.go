@@ -39,7 +39,7 @@ const (
 	LoadInherit = "inherit"
 	// LoadCounter fails if the partition has made or run a send since a Load had its Counter.
 	LoadCounter = "counter"
-	// LoadCounterIfAny is LoadCounter, but passes a partition that has had no send in this cluster.
+	// LoadCounterIfAny is LoadCounter for another cluster's backup. A partition that has had no send in this one passes only if it has no key.
 	LoadCounterIfAny = "counter-if-any"
 )
 

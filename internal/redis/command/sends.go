@@ -323,8 +323,10 @@ func DigestOfSends(effects []byte) (digest uint64) {
 	return digest
 }
 
-func (r *Runner) loadCounter(counter []byte, required bool) error {
-	if stored, found := r.load(store.Members, r.ownKey(counterPrefix)); (found || required) && !bytes.Equal(stored, counter) {
+// loadCounter believes a missing counter of another cluster's user only if they have no key either. An import brings keys, and none of the sends behind them.
+func (r *Runner) loadCounter(counter []byte, own bool) error {
+	stored, found := r.load(store.Members, r.ownKey(counterPrefix))
+	if compared := found || own; compared && !bytes.Equal(stored, counter) || !compared && len(r.partitionKeys(0)) > 0 {
 		return errLoadSends
 	}
 	return r.ok()

@@ -106,6 +106,10 @@ func TestAUserWhoseSendsHaveArrivedMayBeNewToACluster(t *testing.T) {
 	if !sending || l.Sending || passes(LoadCounter) || !passes(LoadCounterIfAny) {
 		t.Error("a send on its way is not told from one that has arrived, or a missing counter from another")
 	}
+	if fresh.check("set {p} imported", "+OK"); passes(LoadCounterIfAny) {
+		t.Error("a user passes whose keys have come without their sends")
+	}
+	fresh.check("del {p}", ":1")
 	if fresh.expect(program(Atomic, "hs.send incr {q}"), "*1 +OK"); passes(LoadCounterIfAny) {
 		t.Error("a later send passes")
 	}

@@ -1,7 +1,7 @@
 """backups.md: "A user who has made or received a send since that moment is skipped and reported", unless you add --break-sends.
 
 Ann pays Bob 10, and after a moment 30 more. The shop moves to a new cluster with `homestead import`. Ann is then restored there from the old cluster's backup, to that moment.
-That must be refused, and the total stay 100. With --control the shop moves by a whole restore."""
+That must be refused, and the total stay 100. With --control the shop moves by a whole restore. With --first, both payments come after the moment."""
 from lib.backups import *
 
 with tempfile.TemporaryDirectory() as folder, real(shards=1, regions=("west", "east"), port=15200) as new, real(shards=1, regions=("west", "east")) as old:
@@ -13,10 +13,12 @@ with tempfile.TemporaryDirectory() as folder, real(shards=1, regions=("west", "e
         time.sleep(3)
         need(old.run("west-1", "backup", "create", "--to", url)[0] == 0, "the trial is void: no backup")
     ask(old, "west-1", "SET", "balance:{ann}", 100)
-    pay(10)
-    moment = now()
-    time.sleep(2)
-    pay(30)
+    need(old.run("west-1", "backup", "create", "--to", url)[0] == 0, "the trial is void: no backup")
+    for n in 10, 30:
+        if n == (10 if "--first" in sys.argv else 30):
+            moment = now()
+            time.sleep(2)
+        pay(n)
     os.chdir(new.dir)
     moved = tool(new, *(["restore", "--from", url] if control else ["import", "--from", "redis://" + old.addr("west-1")]), "--addr", new.addr("west-1"))
     need(moved.returncode == 0 and balances(new) == [60, 40], "the trial is void: " + said(moved))
