@@ -12,6 +12,6 @@ The fence is in the partition's header, which every read has in hand. A record o
 
 At first a rerun passed over a user whose keys had expired meanwhile, so nothing lifted that fence. Another model found that, with `fence_outlasts_its_keys.py`.
 
-**The cost.** A restore that is killed leaves its user refusing calls until it is run again. A program looks its header up once more. Until an upgrade is finished there are no fences. [`SCAN` and status](bug-a-fence-is-unseen.md) needed more.
+**The cost.** A restore that is killed leaves its user refusing calls until it is run again. A program looks its header up once more. Until an upgrade is finished there are no fences, so [such a user is left alone](bug-restore-amid-an-upgrade.md). [`SCAN` and status](bug-a-fence-is-unseen.md) needed more.
 
 **Tests.** `TestNobodyReadsAUserWhoIsHalfRestored`, `TestARestoreLiftsAFenceAlthoughItsKeysHaveExpired` and `TestAFenceAdmitsOnlyItsRestoreAndAnErasure`.

@@ -33,6 +33,6 @@ Closing the other run's connections would not do, as a node that is cut off may 
 
 **Cost.** `--others-stopped` takes 23 s more, and so does a restore in which a connection failed amid a request. A write that is 18 s on its way is sent again.
 
-**Left.** A run of v0.7.0, or one into a cluster whose upgrade is not finished, has no deadline. `HS.MOVE` has none, so a run that wakes may put a few homes back where the backup had them.
+**Left.** A run of v0.7.0, or one into a cluster whose upgrade is not finished, has no deadline, and [is refused](bug-restore-amid-an-upgrade.md). `HS.MOVE` has none, so a run that wakes may put a few homes back where the backup had them.
 
 **Tests.** `TestARestoreThatWasTakenForStoppedOverwritesNothing`, and the script with `--others-stopped`.

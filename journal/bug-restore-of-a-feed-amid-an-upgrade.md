@@ -6,6 +6,6 @@
 
 **The cause.** It had come to store a note for each dropped feed, whatever the cluster's format. v0.7.0 calls that malformed.
 
-**The fix.** The note is left out before format 7.
+**The fix.** At first the note was left out before format 7. Now such a cluster [takes no whole restore](bug-restore-amid-an-upgrade.md).
 
-**Tests.** `TestFormat6GetsNoNoteOfAFeed` and `restore/restore_of_a_feed_fails_amid_an_upgrade.py`.
+**Tests.** `TestARestoreThatCannotKeepClientsAwayIsRefused` and `restore/restore_of_a_feed_fails_amid_an_upgrade.py`.

@@ -121,6 +121,10 @@ func reportRestore(cmd *cobra.Command, r restore.Result) error {
 			"and the other sides of those would stand: "+
 			"if those touch no chosen key, or you will settle them yourself, add --break-sends", r.WithSends, r.SendsExample))
 	}
+	if r.Large > 0 {
+		err = errors.Join(err, fmt.Errorf("left %d partitions alone, such as %.64q, as they take several writes, and clients could read them half restored: "+
+			"run `homestead finish-upgrade` first, or narrow the choice with --match", r.Large, r.LargeExample))
+	}
 	if r.Exist > 0 {
 		err = errors.Join(err, fmt.Errorf("left %d partitions alone, such as %.64q, as they have some of the chosen keys, or are half restored: add --replace, or narrow the choice with --match", r.Exist, r.Example))
 	}

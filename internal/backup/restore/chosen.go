@@ -30,6 +30,7 @@ const (
 
 var (
 	errTooSlow = errors.New("the cluster does not take so large a write")
+	errNoFence = errors.New("the user takes several writes, and the cluster's format cannot keep clients away meanwhile")
 	errNoMatch = errors.New("no key of the backup matches at that moment; nothing was restored")
 )
 
@@ -71,7 +72,7 @@ func (j *job) restoreChosen(ctx context.Context, a *archive.Archive) error {
 		})
 		return cmp.Or(err, s.flush())
 	})
-	if r := &j.result; err == nil && r.Users+r.Erased+r.Exist+r.WithSends+r.Partial+r.Lost == 0 && !r.HadNote {
+	if r := &j.result; err == nil && r.Users+r.Erased+r.Exist+r.WithSends+r.Large+r.Partial+r.Lost == 0 && !r.HadNote {
 		return errNoMatch
 	}
 	return err
@@ -154,7 +155,9 @@ func (s *sender) replace(to *load.Server, u *user) error {
 		}
 		return s.settle(u, err)
 	}
-	if len(u.pieces(command.LoadedBytes, command.LoadedWrites)) > 1 {
+	if !s.fences && u.needsSteps() {
+		return settle(errNoFence)
+	} else if len(u.pieces(command.LoadedBytes, command.LoadedWrites)) > 1 {
 		if err := s.putUnkeyed(to, u); err != nil {
 			return settle(err)
 		}
@@ -164,10 +167,17 @@ func (s *sender) replace(to *load.Server, u *user) error {
 		return settle(s.replaceInSteps(to, u))
 	}
 	pieces = append(pieces, piece{}) // as there may be nothing to put
-	write := s.write(u, 0, s.afterRoom(u, u.step(mathrand.Uint64(), u.putStep(), pieces[0].effects))...)
+	steps := []load.Command{u.step(mathrand.Uint64(), u.putStep(), pieces[0].effects)}
+	clearsPart := u.replaces && !s.fences // as only LoadExpect makes that all or nothing
+	if clearsPart {
+		steps = slices.Insert(steps, 0, u.step(0, command.LoadVacant, s.Pattern))
+	}
+	write := s.write(u, 0, s.afterRoom(u, steps...)...)
 	judge := func(reply *redis.Cmd) error {
 		err := reply.Err()
-		if leftKeys(reply) || errors.Is(err, errTooSlow) || redis.HasErrorPrefix(err, command.LoadTooLarge) || s.Replace && redis.HasErrorPrefix(err, command.LoadFencedCode) {
+		if clearsPart && redis.HasErrorPrefix(err, command.LoadExistsCode) {
+			err = errNoFence
+		} else if leftKeys(reply) && s.fences || errors.Is(err, errTooSlow) || redis.HasErrorPrefix(err, command.LoadTooLarge) || s.Replace && redis.HasErrorPrefix(err, command.LoadFencedCode) {
 			err = s.replaceInSteps(to, u)
 		}
 		return settle(err)
@@ -244,7 +254,7 @@ func (s *sender) writeFenced(to *load.Server, u *user, nonce uint64, fence load.
 	if err := s.ctx.Err(); err != nil {
 		return err
 	} else if !s.fences {
-		return s.writeSteps(ctx, to, u, nonce)
+		return errNoFence
 	} else if err := do(ctx, to, fence...).Err(); err != nil {
 		return err
 	}
@@ -294,6 +304,8 @@ func (j *job) settle(u *user, err error) (fatal error) {
 			r.Exist, r.Example = r.Exist+1, u.name
 		case redis.HasErrorPrefix(err, command.LoadSendsCode):
 			r.WithSends, r.SendsExample = r.WithSends+1, u.name
+		case errors.Is(err, errNoFence):
+			r.Large, r.LargeExample = r.Large+1, u.name
 		default:
 			fatal = err
 		}

@@ -49,9 +49,7 @@ func (j *job) setFence(ctx context.Context, state event.Fence, wanted func(fence
 		}
 		return do(ctx, j.near, "HS.FENCE", state.String(), f.version).Err()
 	}
-	if !j.fences {
-		return nil
-	} else if gaveUp := load.Retry(ctx, func() error {
+	if gaveUp := load.Retry(ctx, func() error {
 		if err = attempt(); redis.HasErrorPrefix(err, "ABORTED") { // by another run, or by this order's own first half
 			return errFenceUnsettled
 		}

@@ -13,7 +13,7 @@ import (
 
 func TestARunRaisesNoFenceAgainThatWasLifted(t *testing.T) {
 	replies := map[string]string{"HELLO": "-ERR unknown command", "INFO": "+", "HS.DO": "*2\r\n+token\r\n*1\r\n*0", "HS.FENCE": "*2\r\n+off\r\n:2"}
-	j := &job{fences: true, near: dialMock(t, func(conn net.Conn) {
+	j := &job{near: dialMock(t, func(conn net.Conn) {
 		for lines := bufio.NewScanner(conn); lines.Scan(); {
 			if reply, found := replies[strings.ToUpper(lines.Text())]; found {
 				_, _ = io.WriteString(conn, reply+"\r\n")

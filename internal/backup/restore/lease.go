@@ -57,11 +57,8 @@ func (j *job) renew(ctx context.Context, field, entry string) error {
 
 var errRevoked = errors.New("another run has finished the restore, or it has been given up, and that has ended this one")
 
-// leased keeps the lease of a run's entry for as long as it writes. A cluster in an earlier format knows no deadlines.
+// leased keeps the lease of a run's entry for as long as it writes.
 func (j *job) leased(ctx context.Context, field, entry string, write func(context.Context) error) error {
-	if !j.fences {
-		return write(ctx)
-	}
 	j.lease = new(lease)
 	if err := j.renew(ctx, field, entry); err != nil {
 		return err
@@ -88,7 +85,7 @@ func (j *job) noteAbandoned() { j.abandoned.Store(true) }
 
 // signOut leaves the entry of a run whose writes may still arrive, so that the restore does not finish before their deadline.
 func (j *job) signOut(ctx context.Context, field, entry string) error {
-	if j.abandoned.Load() && j.fences {
+	if j.abandoned.Load() {
 		return j.revoke(ctx, field, entry)
 	}
 	return do(ctx, j.near, "HDEL", NoteKey, field).Err()
@@ -125,7 +122,7 @@ func (j *job) endOthers(ctx context.Context, note map[string]string) error {
 		}
 		others = true
 	}
-	if !others || !j.fences {
+	if !others {
 		return nil
 	}
 	began, err := j.date(ctx)

@@ -54,11 +54,8 @@ var errUnexamined = errors.New("the cluster has been in use, and some shard has 
 	"run the command where it reaches the nodes, or begin with a new cluster")
 
 // refuseEmptied looks into a cluster that may have had the backup's users: the backup's own, or one that a restore has been to.
-func (j *job) refuseEmptied(ctx context.Context, a *archive.Archive) (err error) {
-	var f fence
-	if j.fences {
-		f, err = j.readFence(ctx)
-	}
+func (j *job) refuseEmptied(ctx context.Context, a *archive.Archive) error {
+	f, err := j.readFence(ctx)
 	own := a.Cluster == j.cluster.Cluster
 	if err != nil || f.is(event.Raised) || !own && !f.is(event.Lifted) {
 		return err

@@ -45,7 +45,7 @@ func (s *sender) put(p *archive.Partition, nonce uint64, resumes bool) error {
 		r.notePartial(p)
 	})
 	pieces := u.pieces(pieceBytes, pieceWrites)
-	fenced := s.fences && (len(pieces) > 1 || p.Fenced())
+	fenced := len(pieces) > 1 || p.Fenced()
 	var stages [][]load.Command
 	if fenced { // All runs give the same id, or one could fence a user whom another has finished.
 		stages = append(stages, []load.Command{load.Atomically(u.name, []any{"ONCE", fmt.Sprint(onceIDPrefix, nonce)}, u.step(nonce, command.LoadFence, nil))})
@@ -60,7 +60,7 @@ func (s *sender) put(p *archive.Partition, nonce uint64, resumes bool) error {
 		s.waitingBytes += len(piece.effects)
 	}
 	var last []load.Command
-	if (fenced || s.fences && resumes) && !p.Fenced() { // an earlier run may have fenced keys that have expired since
+	if (fenced || resumes) && !p.Fenced() { // an earlier run may have fenced keys that have expired since
 		last = append(last, u.step(nonce, command.LoadUnfence, nil))
 	}
 	if s.cluster.Has(region) && pinned {

@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"math"
-	"slices"
 
 	"github.com/redis/go-redis/v9"
 	"golang.org/x/sync/errgroup"
@@ -29,11 +28,7 @@ type user struct {
 }
 
 func (j *job) userOf(p *archive.Partition) *user {
-	l := command.Loadable(p.Effects, j.Pattern, j.nowMillis)
-	if !j.fences { // so a node may be of v0.7.0, which refuses those notes
-		l.Writes, l.Unkeyed = slices.Delete(l.Writes, l.Unkeyed-l.Feeds, l.Unkeyed), l.Unkeyed-l.Feeds
-	}
-	return &user{p.Name, l, j.lease, j.Replace}
+	return &user{p.Name, command.Loadable(p.Effects, j.Pattern, j.nowMillis), j.lease, j.Replace}
 }
 
 func (u *user) step(nonce uint64, step string, data []byte) load.Command {
@@ -47,6 +42,12 @@ func (u *user) step(nonce uint64, step string, data []byte) load.Command {
 // idleStep returns a write that stores nothing. With a lease, it fails as any other step of that would.
 func idleStep(name []byte, l *lease) load.Command {
 	return (&user{name: name, Load: command.Load{ErasedAt: math.MaxInt64}, lease: l}).step(0, command.LoadPut, nil)
+}
+
+// needsSteps reports whether a user's keys take more than one write.
+func (u *user) needsSteps() bool {
+	keyed := &user{Load: command.Load{Writes: u.Writes[u.Unkeyed:]}}
+	return len(keyed.pieces(command.LoadedBytes, command.LoadedWrites)) > 1
 }
 
 // A piece is the effects of one HS.LOAD.

@@ -5,10 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/homestead-db/homestead/internal/backup/archive"
-	"github.com/homestead-db/homestead/internal/base/partition"
 	"github.com/homestead-db/homestead/internal/redis/command"
-	"github.com/homestead-db/homestead/internal/redis/event"
 	"github.com/homestead-db/homestead/internal/storage/store"
 )
 
@@ -35,25 +32,6 @@ func TestOnlyTheRecordOfASplitCollectionWaitsForOtherPieces(t *testing.T) {
 		}
 		if strings.Join(got, " ") != want {
 			t.Errorf("%s is cut into %v, not %s", writes, got, want)
-		}
-	}
-}
-
-func TestFormat6GetsNoNoteOfAFeed(t *testing.T) {
-	feed := &event.Feed{ID: 1, Name: "orders"}
-	p := &archive.Partition{Name: partition.Of(feed.Key(0))}
-	bank, err := new(archive.Banks).Load(p)
-	if err != nil {
-		t.Fatal(err)
-	}
-	var tx store.Tx
-	pending := bank.NewPending()
-	pending.Begin(&tx, partition.Slot(p.Name))
-	new(command.Runner).Run(new(command.RelayProgram(event.Open, feed.Key(0), event.Encode(feed))), &tx, command.Env{Partition: p.Name}, nil)
-	p.Effects = pending.Commit(&tx, 1, nil)
-	for fences, want := range map[bool]int{false: 0, true: 1} {
-		if u := (&job{fences: fences}).userOf(p); len(u.Writes) != want || u.Unkeyed != want {
-			t.Errorf("a feed's stream takes %d writes (the format is 7: %t)", len(u.Writes), fences)
 		}
 	}
 }

@@ -17,7 +17,7 @@ const errOtherSends load.Refusal = command.LoadSendsCode
 
 // unlessSent puts the step by which a user's home tests that before some others.
 func (j *job) unlessSent(u *user, steps ...load.Command) []load.Command {
-	if j.BreakSends || !j.fences {
+	if j.BreakSends {
 		return steps
 	} else if j.mayBeNew(u) {
 		return slices.Insert(steps, 0, u.step(0, command.LoadCounterIfAny, u.Counter))
@@ -38,7 +38,7 @@ func (j *job) mayBeNew(u *user) bool { return j.foreign && !u.Sending }
 
 // captureSends is for a moment from before format 7. The sends that were received in an earlier one show only in a copy of the shard.
 func (j *job) captureSends(ctx context.Context) error {
-	if j.BreakSends || j.fences && !j.moment.BeganInFormat6() {
+	if j.BreakSends || !j.moment.BeganInFormat6() {
 		return nil
 	}
 	j.sends = map[string]uint64{}

@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"fmt"
+	"math"
 	"iter"
 	"math/rand/v2"
 	"runtime"
@@ -111,11 +112,15 @@ func (f *refill) order(state string) {
 }
 
 func (f *refill) round(whole bool) {
+	var deadline []string
 	if whole {
 		f.order("on")
+		deadline = []string{fmt.Sprint(math.MaxInt64)}
 	}
 	for _, tag := range f.tags {
-		step := func(name, data string) { f.insist(tag, []string{"HS.LOAD", tag, "1", "0", name, data}) }
+		step := func(name, data string) {
+			f.insist(tag, append([]string{"HS.LOAD", tag, "1", "0", name, data}, deadline...))
+		}
 		if !whole {
 			step(command.LoadFence, "*")
 		}

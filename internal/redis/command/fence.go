@@ -151,6 +151,6 @@ func (r *Runner) loadExpect(nonce uint64) error {
 	case nonce != 0 && !r.holdsFence(nonce):
 		return errLoadOvertaken
 	}
-	r.unfenced = nonce == 0
+	r.expected = true
 	return r.ok()
 }

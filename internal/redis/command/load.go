@@ -8,6 +8,7 @@ import (
 	"strconv"
 
 	"github.com/homestead-db/homestead/internal/base/partition"
+	"github.com/homestead-db/homestead/internal/redis/event"
 	"github.com/homestead-db/homestead/internal/storage/once"
 	"github.com/homestead-db/homestead/internal/storage/store"
 )
@@ -18,6 +19,7 @@ import (
 // no type of value. A value's members get a new id, from the nonce, since an id that has been dropped must never return.
 // It fails if the partition has been erased later than the backup knows, or if the deadline, in Unix milliseconds, has passed.
 // Only a whole restore gives a deadline, and its steps run only behind the cluster's fence.
+// Any other step that changes keys must follow LoadExpect or have the partition's fence, which v0.7.0's command knows nothing of.
 
 // The steps of HS.LOAD.
 const (
@@ -67,6 +69,8 @@ const (
 	errLoadSends     replyError = LoadSendsCode + " the partition has made or received other sends than in the backup"
 	errLoadTooLarge  replyError = "ERR " + LoadTooLarge + " on the keys that one step of a restore deletes"
 	errLoadLate      replyError = "TRYAGAIN: the restore's lease has run out"
+	errLoadUnguarded replyError = "ERR this restore is v0.7.0's, or began before finish-upgrade, and so keeps no client away; " +
+		"delete the key " + event.RestoreKey + " if it has left one, and run this release's"
 	errLoadMalformed replyError = "ERR HS.LOAD is for \"homestead restore\", and these are not the partition's records"
 )
 
@@ -87,6 +91,8 @@ func load(r *Runner, args [][]byte) error {
 		return errLoadLate
 	case r.erasedAt() > erasedAt:
 		return errLoadErased
+	case r.env.Format >= event.FencesSince && !hasDeadline && !r.expected && !r.holdsFence(nonce) && changesKeys(step, data):
+		return errLoadUnguarded
 	case is(step, LoadPut), is(step, LoadAdd):
 		return r.loadPuts(data, nonce, step)
 	case is(step, LoadClear), is(step, LoadVacant):
@@ -106,6 +112,21 @@ func load(r *Runner, args [][]byte) error {
 	return errLoadMalformed
 }
 
+func changesKeys(step, data []byte) bool {
+	if (is(step, LoadPut) || is(step, LoadAdd)) && store.WellFormed(data) {
+		for w := range store.Writes(data) {
+			if w.Space == store.Records || w.Space == store.History || isOfMember(w) {
+				return true
+			}
+		}
+	}
+	return is(step, LoadClear)
+}
+
+func isOfMember(w store.Write) bool {
+	return w.Space == store.Members && len(w.Key) > idBytes && binary.BigEndian.Uint64(w.Key) != 0
+}
+
 func (r *Runner) loadClear(pattern []byte, onlyCheck bool) error {
 	cost := 0
 	for _, k := range r.matchingKeys(pattern, erasedBytes) {
@@ -121,7 +142,7 @@ func (r *Runner) loadClear(pattern []byte, onlyCheck bool) error {
 	}
 	if cost <= erasedBytes {
 		return r.count(0)
-	} else if r.unfenced && r.report.Fence == 0 {
+	} else if r.expected && r.report.Fence == 0 {
 		return errLoadTooLarge
 	}
 	return r.count(1)
@@ -153,7 +174,7 @@ func (r *Runner) loadPuts(effects []byte, nonce uint64, step []byte) error {
 			if err := r.loadOfSends(w); err != nil {
 				return err
 			}
-		case w.Space == store.Members && len(w.Key) > idBytes && binary.BigEndian.Uint64(w.Key) != 0:
+		case isOfMember(w):
 			members = append(members, renew(binary.BigEndian.Uint64(w.Key)))
 			r.key = append(appendID(r.key[:0], members[len(members)-1]), w.Key[idBytes:]...)
 			r.put(w.Space, r.key, w.Value)
@@ -205,8 +226,6 @@ type Load struct {
 	// Writes begins with so many that are Unkeyed: a tombstone, ONCE ids and the records of sends.
 	Writes  []store.Write
 	Unkeyed int
-	// Feeds counts the notes of dropped feeds, which are the last of those.
-	Feeds int
 	// Keys counts those among the writes, and Lost those that are left out, as every replica had lost their values.
 	Keys, Lost int
 	ErasedAt   int64
@@ -244,7 +263,7 @@ func Loadable(effects, pattern []byte, nowMillis int64) (l Load) {
 		w.Value = noteOfFeed(w.Value, members)
 		l.Writes = append(l.Writes, w)
 	}
-	l.Unkeyed, l.Feeds = len(l.Writes), len(feeds)
+	l.Unkeyed = len(l.Writes)
 	redactOutcomes(l.Writes)
 	for w := range store.Writes(effects) {
 		var c record

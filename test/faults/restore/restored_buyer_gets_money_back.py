@@ -1,18 +1,18 @@
 """Ann pays Bob after a backup. A restore of either alone must keep the total, or else fail. Eve has no sends, and must be restored.
-With --old, v0.7.0 makes the backup and the payment, and the restores come before and after finish-upgrade."""
+With --old, v0.7.0 makes the backup and the payment, and the restores come before and after finish-upgrade. Before it, Eve needs --break-sends."""
 from lib.backups import *
 
 old = "--old" in sys.argv
 with real("0afbe02d" if old else None, shards=2, regions=("west", "east")) as c:
     url = f"file://{c.dir}/backups"
     total = lambda: sum(int(ask(c, "west-1", "GET", user)) for user in ("ann", "bob"))
-    restore = lambda user: tool(c, "restore", "--from", url, "--addr", c.addr("west-1"), "--partition", user, "--replace")
+    restore = lambda user, *more: tool(c, "restore", "--from", url, "--addr", c.addr("west-1"), "--partition", user, "--replace", *more)
 
-    def check():
+    def check(*for_eve):
         for user in "ann", "bob":
             print(said(done := restore(user)))
             need(done.returncode == 1 and total() == 200, f"after a restore of {user}, the total is {total()}")
-        need(restore("eve").returncode == 0, "a user without sends was not restored")
+        need(restore("eve", *for_eve).returncode == 0, "a user without sends was not restored")
     for user in "ann", "bob", "eve":
         ask(c, "west-1", "SET", user, 100)
     need(c.run("west-1", "backup", "create", "--to", url)[0] == 0, "the trial is void: no backup")
@@ -22,6 +22,6 @@ with real("0afbe02d" if old else None, shards=2, regions=("west", "east")) as c:
         c.binary = build(c.dir)
         for n in c.names():
             c.stop(n), c.start(n), need(c.ready(n), "the trial is void: a node is not ready")
-        check()
+        check("--break-sends")
         need(c.wait(lambda: c.run("west-1", "finish-upgrade")[0] == 0, 60), "the trial is void: the upgrade did not finish")
     check()
