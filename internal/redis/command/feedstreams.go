@@ -205,15 +205,19 @@ func (s *stream) takeBatch(encoded []byte) (b event.Batch, name section, source 
 	return b, name, source, nil
 }
 
-// interrupt also forgets a cursor that a new history would never pass. One that starts empty draws its first epoch.
+// interrupt also forgets a cursor that is beyond the batch's end, which covers all that the shard has kept. Epochs
+// can fall when data is given up, so the new history might never pass it.
 func (s *stream) interrupt(encoded []byte) error {
 	b, name, source, err := s.takeBatch(encoded)
 	if err != nil {
 		return err
 	}
 	for id := range source.Cursor {
-		if source.Cursor[id].Epoch.FarAbove(b.End[id].Epoch) {
-			clear(source.Cursor[id : id+1])
+		if b.End[id].Before(source.Cursor[id]) {
+			source.Cursor[id] = lane.Point{}
+		}
+		if b.End[id].Before(source.Partial[id]) {
+			source.Partial[id], source.Changes[id] = lane.Point{}, 0
 		}
 	}
 	s.setRow(name, event.Encode(&source))

@@ -1,0 +1,44 @@
+package command
+
+import (
+	"testing"
+
+	"github.com/homestead-db/homestead/internal/core/lane"
+	"github.com/homestead-db/homestead/internal/redis/event"
+)
+
+// The source goes back to old disks, which have not heard of its latest epochs.
+func TestAStreamTakesANewHistoryThatBeginsJustBelowItsCursor(t *testing.T) {
+	given := lane.Point{Epoch: 1 << 20, Term: 5, Position: 1000}
+	for name, resumed := range map[string]lane.Point{
+		"an earlier epoch":    {Epoch: given.Epoch - 8, Term: 5, Position: 2000},
+		"an earlier term":     {Epoch: given.Epoch, Term: 4, Position: 2000},
+		"an earlier position": {Epoch: given.Epoch, Term: 5, Position: 10},
+	} {
+		h := newFedHome(t)
+		deliver := func() int {
+			h.do("set {p}a 1")
+			b := h.batch()
+			b.After = event.Cursor{}
+			h.onStream(event.Append, event.Encode(b))
+			return len(h.news())
+		}
+		h.cursor[0] = given
+		deliver()
+		h.cursor[0] = resumed
+		h.onStream(event.Interrupt, event.Encode(&event.Batch{End: h.cursor}))
+		if deliver() != 1 {
+			t.Errorf("with %s, the stream has passed over a change", name)
+		}
+	}
+}
+
+func TestAnOrderThatGaveUpNoChangeRepeatsNone(t *testing.T) {
+	h := newFedHome(t)
+	h.do("set {p}a 1")
+	batch := event.Encode(h.batch())
+	h.onStream(event.Append, batch)
+	h.onStream(event.Interrupt, event.Encode(&event.Batch{End: h.cursor}))
+	h.onStream(event.Append, batch)
+	h.stream.check("xlen feed:{f:0}", ":1")
+}
