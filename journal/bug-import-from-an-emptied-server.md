@@ -6,11 +6,11 @@
 
 **Cause.** A server was known by its address alone.
 
-**Fix.** The state has the source's process and replication ids. A server that shares none is first only read. The import stops if most of the keys that came from its slots are gone or different. It also stops if any are, unless the server says that it loaded over half as many as it started. `--accept-restart` is the operator's word that it did. And every write over a copy first waits for a survey that finds the source unchanged.
+**Fix.** The state has the source's present process and replication ids, and for each an offset beyond which nothing has been copied. A server goes on from them if it has one of the ids, or took over from one at that offset or later. Any other is first only read, and the import stops if a single copy differs from it. Once the import has deleted a copy, so does a key that it does not know, as that may be the deleted one. `--accept-restart` is the operator's word that the server has kept its data. Every write over a copy first waits for a survey that finds the source unchanged. So does every other write, if the source has a replica or a copy has been deleted.
 
-**Cost.** A following import lags by up to 200 ms more, and asks the source for `INFO` five times a second. With the guards, it follows about 24,000 changed keys a second, where v0.7.0 did 110,000. A source that restarts with its data, but on Redis 6 or an append-only file that was never rewritten, needs that word. One that restarts on an older snapshot, with most of its keys, is still followed.
+**Cost.** A following import lags by up to 200 ms more, and asks the source for `INFO` five times a second. With the guards, it follows about 24,000 changed keys a second, where v0.7.0 did 110,000. A source that restarts with its data and is then written to needs the operator's word, unless it had a replica and saved a snapshot as it stopped. So does a failover that loses a write.
 
-**Test.** `TestAnImportTouchesOnlyItsOwn` and `TestAnImportUndoesNoChangeToItsCopies`.
+**Tests.** `TestAnImportTouchesOnlyItsOwn`, `TestAnImportUndoesNoChangeToItsCopies`, `TestAnImportNeverFollowsItsSourceBack` and `TestALedgerKnowsOnlyAServerThatHasAllItHasCopied`.
 
 **What did not work.** A model that tested the first fix broke it twice. That judged the server only after a walk that wrote, so keys which the application had made anew replaced their copies (`test/faults/import/emptied_source_overwrites_the_copies.py`). And it compared the loss with half of an average primary, so a small one was never protected (`emptied_small_primary_deletes_the_copies.py`).
 
@@ -20,8 +20,10 @@ The third fix counted only missing keys as lost, so it failed once the applicati
 
 The fourth believed the number of keys loaded by itself, though those may have been others (`other_keys_snapshot_passes_for_the_data.py`).
 
-The fifth trusted a server's earlier replication id. A primary with a replica writes that into its snapshot, so one that restarted on an old snapshot passed for the same (`old_snapshot_of_a_replicated_source_deletes_the_copies.py`). Now that id counts only in the process that had it. In any other, the import reads first, and stops if most copies differ. So a cluster's failover costs one more walk.
+The fifth trusted a server's earlier replication id. A primary with a replica writes that into its snapshot, so one that restarted on an old snapshot passed for the same (`old_snapshot_of_a_replicated_source_deletes_the_copies.py`).
 
-It also knew a Homestead by its fingerprint, which a new founding keeps (`refounded_source_deletes_the_copies.py`). Now each survey passes a session token to every shard, and `BADTOKEN` makes the source another server. At first the state file lacked the token, so a resumed import deleted the copies that a restored source lacked (`resumed_import_trusts_a_refounded_source.py`). One that resumes always reads first, and stops if most copies differ. `TestAHomesteadThatRefusesItsTokenIsAnotherServer` and `TestAnImportKnowsItsSource` show these two.
+The sixth stopped only if most copies differed, so it followed a source back to any snapshot in which most keys were the same. No share of the keys is small enough to lose, and all such counts are gone.
+
+It also knew a Homestead by its fingerprint, which a new founding keeps (`refounded_source_deletes_the_copies.py`). Now each survey passes a session token to every shard, and `BADTOKEN` makes the source another server. At first the state file lacked the token, so a resumed import deleted the copies that a restored source lacked (`resumed_import_trusts_a_refounded_source.py`). Now the token is the source's id. `TestAHomesteadThatRefusesItsTokenIsAnotherServer` and `TestAnImportKnowsItsSource` show these two.
 
 That survey at first read a random key, which shut out users with patterns again. `user_with_patterns_cannot_import.py` showed it.

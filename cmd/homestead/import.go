@@ -67,6 +67,7 @@ If it is interrupted, run the same command again.`,
 	flags.BoolVar(&f.follow, "follow", false, "copy the source's changes too, until Enter or SIGUSR1")
 	flags.BoolVar(&f.Replace, "replace", false, "overwrite keys that the cluster already has")
 	flags.BoolVar(&f.AcceptRestart, "accept-restart", false, "resume from a source that has restarted, and that you know to have kept its data")
+	flags.BoolVar(&f.AcceptLostReplicas, "accept-lost-replicas", false, "go on from a source that has lost a replica, and that you know to be the only primary")
 	flags.BoolVar(&f.Skip, "skip", false, "go on without the keys that cannot be imported")
 	flags.BoolVar(&f.CheckOnly, "check", false, "only list the keys that cannot be imported")
 	flags.StringVar(&f.State, "state", "homestead-import.state", "the `file` by which an import resumes, which it deletes once it has succeeded")

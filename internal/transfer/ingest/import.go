@@ -32,6 +32,8 @@ type Options struct {
 	Replace bool
 	// AcceptRestart says that the source, as it is at first, has all its data.
 	AcceptRestart bool
+	// AcceptLostReplicas says that none that the source has lost by then has taken its place.
+	AcceptLostReplicas bool
 	// Skip has it go on without the keys that it cannot take.
 	Skip bool
 	// CheckOnly has it stop once it has listed those.
@@ -100,7 +102,9 @@ func (j *job) importKeys(ctx context.Context) (err error) {
 	} else if s != nil && s.IsHomestead() && s.Info["cluster_fingerprint"] == j.Cluster.Info["cluster_fingerprint"] {
 		return errors.New("the source is the cluster itself")
 	} else if s != nil {
-		s.Resume(string(j.ledger.token))
+		if s.Resume(string(j.ledger.memory)); j.AcceptLostReplicas {
+			s.AcceptLostReplicas()
+		}
 	}
 	if j.ledger.resumed {
 		say(j.Out, "Resuming the import in %s.", j.State)

@@ -10,6 +10,8 @@ import (
 	"strings"
 	"testing"
 	"testing/synctest"
+
+	"github.com/homestead-db/homestead/internal/transfer/load"
 )
 
 func write(t *testing.T, content string) string {
@@ -136,12 +138,42 @@ func TestALedgerKeepsItsLastToken(t *testing.T) {
 	path, last := t.TempDir()+"/state", ""
 	for _, token := range []string{"a long token", "short", "compacted", ""} {
 		l, err := openLedger(path, "job")
-		if err != nil || string(l.token) != last {
+		if err != nil || string(l.memory) != last {
 			t.Fatalf("a ledger that should have the token %q is %+v, %v", last, l, err)
 		}
-		l.noteToken(token)
+		l.noteSource([]*load.Part{{Memory: token}})
 		if last = token; l.flush() != nil || token == "compacted" && l.compact() != nil || l.close() != nil {
 			t.Fatal("it cannot be written")
 		}
+	}
+}
+
+func TestALedgerKnowsOnlyAServerThatHasAllItHasCopied(t *testing.T) {
+	path := t.TempDir() + "/state"
+	l, err := openLedger(path, "job")
+	if err != nil {
+		t.Fatal(err)
+	}
+	l.noteSource([]*load.Part{{IDs: []string{"first"}, Offset: 10}})
+	l.noteSource([]*load.Part{{IDs: []string{"second"}, Offset: 20}})
+	l.noteSource([]*load.Part{{IDs: []string{"second"}, Offset: 30}})
+	l.noteSource([]*load.Part{{IDs: []string{"second"}, Offset: 25}}) // as surveys may overlap
+	for _, store := range []func(*ledger) error{(*ledger).flush, (*ledger).compact} {
+		if store(l) != nil || l.close() != nil {
+			t.Fatal("it cannot be written")
+		} else if l, err = openLedger(path, "job"); err != nil {
+			t.Fatal(err)
+		}
+		for part, want := range map[*load.Part]bool{
+			{IDs: []string{"second"}}: true, {Predecessor: "second", PredecessorOffset: 30}: true, {Predecessor: "second", PredecessorOffset: 29}: false,
+			{IDs: []string{"first"}, Offset: 40}: false, {Predecessor: "first", PredecessorOffset: 40}: false, {}: false,
+		} {
+			if l.continues(part) != want {
+				t.Errorf("that it knows %v, which came from %q at %d, is %v", part.IDs, part.Predecessor, part.PredecessorOffset, !want)
+			}
+		}
+	}
+	if err := l.close(); err != nil {
+		t.Error(err)
 	}
 }

@@ -18,6 +18,7 @@ import (
 
 	"github.com/homestead-db/homestead/internal/base/partition"
 	"github.com/homestead-db/homestead/internal/redis/rdb"
+	"github.com/homestead-db/homestead/internal/transfer/load"
 )
 
 // A claim has the marks that a key may have, if the import was the last to write it. They differ while a write is on its way.
@@ -56,11 +57,13 @@ type ledger struct {
 	unflushed []byte
 	records   int                // in the file, and on their way there
 	keys      map[uint64]holding // by hash
-	// notes has the hashes of the source's ids, and of the partitions that the import has keys in.
+	// notes has the hashes of the partitions that the import has keys in, and deletionNote.
 	notes map[uint64]struct{}
 	walk  uint32
-	// token is the source's, if that is a Homestead. Each byte has a record, with its place for a hash.
-	token []byte
+	// histories has the hashes of the source's present ids, each with an offset beyond which nothing has been copied.
+	histories map[uint64]int64
+	// memory is that of the source's parts. Each byte has a record, with its place for a hash.
+	memory []byte
 }
 
 type holding struct {
@@ -75,13 +78,14 @@ const ledgerPrefix = "homestead import 2 "
 
 // A record is one of these bytes, a hash and a claim.
 const (
-	keyRecord, noteRecord, tokenRecord, finishRecord = 'k', 'n', 't', 'f'
-	recordBytes                                      = 1 + 5*8
+	keyRecord, noteRecord, memoryRecord, finishRecord = 'k', 'n', 't', 'f'
+	historyRecord, formerHistoryRecord                = 'h', 'x'
+	recordBytes                                       = 1 + 5*8
 )
 
 func openLedger(path, job string) (*ledger, error) {
 	l := &ledger{path: path, job: fmt.Sprintf("%s%016x\n", ledgerPrefix, xxhash.Sum64String(job)), keys: map[uint64]holding{}, notes: map[uint64]struct{}{}}
-	l.unflushed = []byte(l.job)
+	l.unflushed, l.histories = []byte(l.job), map[uint64]int64{}
 	if err := l.open(0); errors.Is(err, os.ErrNotExist) {
 		return l, nil
 	} else if err != nil {
@@ -135,8 +139,12 @@ func (l *ledger) apply(kind byte, hash uint64, c claim) {
 		delete(l.keys, hash)
 	case kind == noteRecord:
 		l.notes[hash] = struct{}{}
-	case kind == tokenRecord:
-		l.token = append(l.token[:min(hash, uint64(len(l.token)))], byte(c.after))
+	case kind == historyRecord:
+		l.histories[hash] = c.until
+	case kind == formerHistoryRecord:
+		delete(l.histories, hash)
+	case kind == memoryRecord:
+		l.memory = append(l.memory[:min(hash, uint64(len(l.memory)))], byte(c.after))
 	case kind == finishRecord:
 		l.finished = true
 	}
@@ -187,8 +195,11 @@ func (l *ledger) compact() error {
 	for hash := range l.notes {
 		content = appendRecord(content, noteRecord, hash, claim{})
 	}
-	for i, b := range l.token {
-		content = appendRecord(content, tokenRecord, uint64(i), claim{after: uint64(b)})
+	for hash, offset := range l.histories {
+		content = appendRecord(content, historyRecord, hash, claim{until: offset})
+	}
+	for i, b := range l.memory {
+		content = appendRecord(content, memoryRecord, uint64(i), claim{after: uint64(b)})
 	}
 	_, err = file.Write(content)
 	if err = errors.Join(err, file.Sync(), unix.Flock(int(file.Fd()), unix.LOCK_EX)); err == nil {
@@ -224,10 +235,12 @@ func (l *ledger) close() error {
 
 func (l *ledger) remove() error { return os.Remove(l.path) }
 
+// empty reports that the cluster owes nothing to the import.
 func (l *ledger) empty() bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return len(l.keys) == 0
+	_, deleted := l.notes[deletionNote]
+	return len(l.keys) == 0 && !deleted
 }
 
 func (l *ledger) beginWalk() {
@@ -295,25 +308,44 @@ func (l *ledger) noted(hash uint64) bool {
 func (l *ledger) notePartition(key []byte)      { l.note(partition.Hash(partition.Of(key))) }
 func (l *ledger) hasPartition(name []byte) bool { return l.noted(partition.Hash(name)) }
 
-// serverHash is that of a text which is no partition's name, as it has a tag.
-func serverHash(id string) uint64 { return xxhash.Sum64String("{server}" + id) }
+// deletionNote says that the import has deleted a copy before its time. Its text is no partition's name, as it has a tag.
+var deletionNote = xxhash.Sum64String("{deletion}")
 
-func (l *ledger) noteServer(ids []string) {
-	for _, id := range ids {
-		l.note(serverHash(id))
-	}
-}
-
-func (l *ledger) knowsServer(ids []string) bool {
-	return slices.ContainsFunc(ids, func(id string) bool { return l.noted(serverHash(id)) })
-}
-
-func (l *ledger) noteToken(token string) {
+// noteSource replaces what is known of it with a survey. An earlier history would lack what has been copied since.
+func (l *ledger) noteSource(parts []*load.Part) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if token != string(l.token) {
-		for i := range len(token) {
-			l.record(tokenRecord, uint64(i), claim{after: uint64(token[i])})
+	present := map[uint64]bool{}
+	for _, part := range parts {
+		for _, id := range part.IDs {
+			hash := xxhash.Sum64String(id)
+			present[hash] = true
+			if offset, known := l.histories[hash]; !known || offset < part.Offset {
+				l.record(historyRecord, hash, claim{until: part.Offset})
+			}
+		}
+		if part.Memory != string(l.memory) {
+			for i := range len(part.Memory) {
+				l.record(memoryRecord, uint64(i), claim{after: uint64(part.Memory[i])})
+			}
 		}
 	}
+	for hash := range l.histories {
+		if !present[hash] {
+			l.record(formerHistoryRecord, hash, claim{})
+		}
+	}
+}
+
+// continues reports whether a part is known to have every write that the import has copied from its history.
+func (l *ledger) continues(part *load.Part) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, id := range part.IDs {
+		if _, known := l.histories[xxhash.Sum64String(id)]; known {
+			return true
+		}
+	}
+	offset, known := l.histories[xxhash.Sum64String(part.Predecessor)]
+	return known && offset <= part.PredecessorOffset
 }

@@ -238,11 +238,13 @@ func (p *pass) apply(ctx context.Context, tasks []*task) (refused []*task, err e
 		}
 		return how == ""
 	})
-	if replacesCopy := func(t *task) bool { return t.claim.made() }; slices.ContainsFunc(tasks, replacesCopy) {
+	// A new key waits for a survey too, if it may be one that was deleted, or if a replica's offset may have to vouch for it.
+	always := p.ledger.noted(deletionNote) || slices.ContainsFunc(p.parts, func(part *load.Part) bool { return part.Replicates })
+	if needsSurvey := func(t *task) bool { return t.claim.made() || always }; slices.ContainsFunc(tasks, needsSurvey) {
 		if sure, err := p.confirm(ctx); err != nil {
 			return nil, err
 		} else if !sure { // so they are for the next pass
-			tasks = slices.DeleteFunc(tasks, replacesCopy)
+			tasks = slices.DeleteFunc(tasks, needsSurvey)
 		}
 	}
 	changes := make([]*load.Change, len(tasks))
@@ -251,7 +253,9 @@ func (p *pass) apply(ctx context.Context, tasks []*task) (refused []*task, err e
 	}
 	err = p.Cluster.Write(ctx, changes, func(changes []*load.Change) error {
 		for _, c := range changes {
-			p.ledger.set(c.To.Key, claimFor(c))
+			if p.ledger.set(c.To.Key, claimFor(c)); c.To.Type == 0 && lifeOf(&c.From.Entry) >= soon {
+				p.ledger.note(deletionNote)
+			}
 		}
 		return p.ledger.flush()
 	})

@@ -20,6 +20,8 @@ type pass struct {
 	// comparison is the one under way, if any.
 	comparison atomic.Pointer[comparison]
 	written    atomic.Int64
+	// vetted says that the parts are the import's source from now on.
+	vetted bool
 
 	confirming sync.Mutex
 	// confirmedAt is when the last survey began that found the source the same.
@@ -68,6 +70,8 @@ func (p *pass) resurvey(ctx context.Context) ([]*load.Part, error) {
 	if err == nil && (p.changed.Load() || !load.Same(parts, p.parts)) {
 		p.changed.Store(true)
 		return nil, disturbance{load.ErrChanged}
+	} else if err == nil && p.vetted {
+		err = p.noteSource(parts)
 	}
 	return parts, err
 }

@@ -12,11 +12,11 @@ import (
 func TestAClientThatFetchedASnapshotIsNoLostReplica(t *testing.T) {
 	unreachable := func(context.Context, string, string) (net.Conn, error) { return nil, os.ErrDeadlineExceeded }
 	for port, awaited := range map[string]bool{"0": false, "6379": true} {
-		s := &Server{Options: redis.Options{Dialer: unreachable, MaxRetries: -1, DialerRetries: 1}}
-		if err := s.requireNoSuccessor(t.Context(), map[string]string{"slave0": "ip=127.0.0.1,port=" + port + ",state=send_bulk,offset=0,lag=0"}); err != nil {
+		s, o := new(successors), redis.Options{Dialer: unreachable, MaxRetries: -1, DialerRetries: 1}
+		if err := s.requireNone(t.Context(), o, map[string]string{"slave0": "ip=127.0.0.1,port=" + port + ",state=send_bulk,offset=0,lag=0"}); err != nil {
 			t.Fatal(err)
 		}
-		if err := s.requireNoSuccessor(t.Context(), nil); (err != nil) != awaited {
+		if err := s.requireNone(t.Context(), o, nil); (err != nil) != awaited {
 			t.Errorf("once a peer with port %s is gone, the result is %v", port, err)
 		}
 	}

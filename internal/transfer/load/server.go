@@ -10,7 +10,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -42,10 +41,9 @@ type Server struct {
 	turn  atomic.Uint32
 	clock atomic.Pointer[Clock]
 
-	detour  detour
-	session *session
-	// replicas has the addresses of those that a standalone server, or its primary, has been seen to have.
-	replicas sync.Map
+	detour     detour
+	session    *session
+	successors successors
 }
 
 // Dial connects to a server, and to its peers if it is part of a cluster.

@@ -17,15 +17,11 @@ import (
 // A session shows whether a Homestead still has its data. One that is founded again, restored or
 // ordered to give up writes keeps its fingerprint, but refuses earlier tokens.
 type session struct {
-	mu        sync.Mutex
-	id, token string
-	broken    bool // an earlier one was
+	mu    sync.Mutex
+	token string
 	// keys has one of each shard, as an order reaches only some.
 	keys [][]byte
 }
-
-// Resume has each later Survey ask whether a Homestead has kept its data. It takes the Token of an earlier run's part, if any.
-func (s *Server) Resume(token string) { s.session = &session{token: token} }
 
 // identify completes a part whose Version is the fingerprint.
 func (s *session) identify(ctx context.Context, node *redis.Client, p *Part) error {
@@ -33,16 +29,10 @@ func (s *session) identify(ctx context.Context, node *redis.Client, p *Part) err
 	defer s.mu.Unlock()
 	err := s.probe(ctx, node)
 	if redis.HasErrorPrefix(err, "BADTOKEN") {
-		s.id, s.token, s.keys, s.broken = "", "", nil, true
+		s.token, s.keys = "", nil
 		err = s.probe(ctx, node)
 	}
-	if s.id == "" {
-		s.id = rand.Text()
-	}
-	if !s.broken {
-		p.Predecessor = p.Version
-	}
-	p.Origin, p.Version, p.IDs, p.Token = p.Version, p.Version+s.id, []string{s.id}, s.token
+	p.Version, p.IDs, p.Memory = p.Version+s.token, []string{s.token}, s.token
 	return err
 }
 

@@ -55,13 +55,13 @@ func TestAHomesteadThatRefusesItsTokenIsAnotherServer(t *testing.T) {
 	}
 	var s session
 	first := identify(&s)
-	if resumed := identify(&session{token: first[0].Token})[0]; !Same(first, identify(&s)) || slices.Equal(resumed.IDs, first[0].IDs) || resumed.Predecessor != first[0].Origin {
-		t.Error("one run finds a change, or the next is sure of the cluster, or does not know it")
+	if !Same(first, identify(&s)) || !slices.Equal(identify(&session{token: first[0].Memory})[0].IDs, first[0].IDs) {
+		t.Error("one run finds a change, or the next does not know the cluster")
 	}
-	if token = "second"; identify(&session{token: first[0].Token})[0].Predecessor != "" {
+	if token = "second"; slices.Equal(identify(&session{token: first[0].Memory})[0].IDs, first[0].IDs) {
 		t.Error("the next run takes a cluster that has given up data for the same")
 	}
-	if second := identify(&s); Same(first, second) || slices.Equal(second[0].IDs, first[0].IDs) || second[0].Predecessor != "" || !Same(second, identify(&s)) {
+	if second := identify(&s); Same(first, second) || slices.Equal(second[0].IDs, first[0].IDs) || !Same(second, identify(&s)) {
 		t.Error("a cluster that was founded again passes for the same, or keeps changing")
 	}
 }

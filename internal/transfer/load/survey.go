@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -26,18 +27,18 @@ type Part struct {
 	Client *redis.Client
 	// IDs name its history of writes. A server that shares none with an earlier one need not have that one's data.
 	IDs []string
-	// Predecessor is the ID of a history that it has gone on from, though perhaps from long before that one's end.
-	Predecessor string
-	// Origin is what a later part may give as its Predecessor, beside the IDs.
-	Origin string
-	// Token is a Homestead's, for Resume.
-	Token string
+	// Offset is how far it has come in that history. It counts only if the part Replicates.
+	Offset     int64
+	Replicates bool
+	// Predecessor is the ID of a history that it has gone on from, of which it has all up to PredecessorOffset.
+	Predecessor       string
+	PredecessorOffset int64
+	// Memory is what a later run needs to know of the server, for Resume.
+	Memory string
 	// Version differs after any event that can change many keys without a notice, or hide some from a SCAN under way.
 	Version string
 	// Reaps says that it deletes the overdue keys that a SCAN meets. Otherwise it may count keys that it does not show.
 	Reaps bool
-	// Loaded is how many keys it is known to have begun with. It does not tell those of an append-only file's commands.
-	Loaded int64
 
 	info  map[string]string
 	name  string   // in its cluster
@@ -97,11 +98,42 @@ func (s *Server) survey(ctx context.Context) ([]*Part, error) {
 	}
 	p, err := describe(ctx, s.seed, false)
 	if err == nil && p.info["role"] == "slave" {
-		err = s.awaitPrimary(ctx)
+		err = s.awaitPrimary(ctx, p)
 	} else if err == nil {
-		err = s.requireNoSuccessor(ctx, p.info)
+		err = s.successors.requirePrimary(ctx, s.seed, s.Options, p.info)
 	}
-	return []*Part{p}, err
+	if err != nil {
+		return nil, err
+	}
+	p.Memory = s.successors.memory()
+	return []*Part{p}, nil
+}
+
+// Resume has each later Survey ask whether a Homestead has kept its data, or what has become of another server's
+// replicas. It takes the Memory of an earlier run's part, if any.
+func (s *Server) Resume(memory string) {
+	if s.IsHomestead() {
+		s.session = &session{token: memory}
+	} else {
+		_ = json.Unmarshal([]byte(memory), &s.successors) // or else it knows of none
+	}
+}
+
+// calls returns a text that changes whenever a server runs one of some commands, and is empty if it never has.
+func calls(info map[string]string, commands ...string) (text string) {
+	for _, name := range commands {
+		if count, _, _ := strings.Cut(info["cmdstat_"+name], ","); count != "calls=0" {
+			text += count
+		}
+	}
+	return text
+}
+
+// notePredecessor takes it from the INFO of the part, or of its primary. A snapshot has one too.
+func (p *Part) notePredecessor(info map[string]string) {
+	if next, _ := strconv.ParseInt(info["second_repl_offset"], 10, 64); next > 0 {
+		p.Predecessor, p.PredecessorOffset = info["master_replid2"], next-1
+	}
 }
 
 func describe(ctx context.Context, node *redis.Client, inCluster bool) (p *Part, err error) {
@@ -136,19 +168,17 @@ func describe(ctx context.Context, node *redis.Client, inCluster bool) (p *Part,
 	if p.info["loading"] == "1" || p.info["async_loading"] == "1" {
 		return nil, errors.New("it is loading its data")
 	}
-	swaps, _, _ := strings.Cut(p.info["cmdstat_swapdb"], ",")
 	if history := p.info["master_replid"]; strings.Trim(history, "0") != "" {
-		p.IDs = []string{history, p.info["run_id"] + history}
+		p.IDs = []string{history}
 	}
-	if earlier := p.info["master_replid2"]; strings.Trim(earlier, "0") != "" { // which a snapshot has too
-		p.IDs, p.Predecessor = append(p.IDs, p.info["run_id"]+earlier), earlier
+	if p.info["role"] == "master" { // whose history gets a new name with its first replica, and an hour after its last
+		p.IDs = append(p.IDs, fmt.Sprintln(p.info["run_id"], calls(p.info, "slaveof", "replicaof", "failover"), p.info["cluster_my_epoch"]))
 	}
-	if p.info["role"] == "master" {
-		p.IDs = append(p.IDs, p.info["run_id"])
-	}
-	p.Version = fmt.Sprintln(p.info["run_id"], p.info["master_replid"], swaps, p.info["cluster_my_epoch"], p.slots)
+	p.Offset, _ = strconv.ParseInt(p.info["master_repl_offset"], 10, 64) // which the server wrote
+	p.Replicates = p.info["repl_backlog_active"] == "1"
+	p.notePredecessor(p.info)
+	p.Version = fmt.Sprintln(p.info["run_id"], p.info["master_replid"], calls(p.info, "swapdb"), p.info["cluster_my_epoch"], p.slots)
 	p.Reaps = p.info["role"] == "master" && p.info["paused_actions"] == "none"
-	p.Loaded, _ = strconv.ParseInt(p.info["rdb_last_load_keys_loaded"], 10, 64) // which Redis 6 lacks
 	p.clock, err = readClock(func() (int64, error) {
 		now, err := node.Time(ctx).Result()
 		return now.UnixMilli(), err
