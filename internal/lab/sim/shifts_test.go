@@ -95,3 +95,29 @@ func TestRostersMakeNoRebootNeedAnOrder(t *testing.T) {
 		w.expectNext(usWest, partition, 1)
 	})
 }
+
+// No machine reboots, and none keeps its note from one start to the next. The start on an empty disk overwrites the marks.
+func TestAStartOnAnEmptyFolderClearsNoSnapshot(t *testing.T) {
+	t.Parallel()
+	playPast(t, 2, func(s *past, west, east []*process) {
+		holders := []*process{west[0], west[1], east[0], east[1]}
+		startOn := func(next func(*process) site) {
+			s.replace(func(p *process) *folder {
+				p.roster = s.anew(p).roster
+				return next(p).folder.copy()
+			}, holders...)()
+		}
+		back, snapshot := s.kill(others(s.nodes(), holders...)...), s.snapshot()
+		s.confirm()
+		latest := s.snapshot()
+		startOn((*process).emptied)
+		back()
+		s.run(second)
+		startOn(snapshot)
+		s.run(8 * second)
+		s.expect(s.wait(s.read(s.gateway(usWest), s.user, history.Session)).Outcome == history.Refused, "old data was served")
+		startOn(latest)
+		s.watch.stopped, s.receipts = true, nil
+		s.obey()
+	})
+}
