@@ -1,6 +1,6 @@
 # Without a note, a start on an empty folder let any snapshot pass
 
-**Found by** a model, reading the rules for folders. Another showed it on real processes.
+**Found by** a model, reading the rules for folders. It then showed it on real processes.
 
 **How it showed.** No machine could keep its note, and none rebooted. A write's four holders started once without their volumes, and then on snapshots from before the write. The old balance was served. Going straight to the snapshots made the shard wait, as it should.
 
