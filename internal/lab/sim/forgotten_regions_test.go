@@ -258,7 +258,7 @@ func TestAnyOneMachineOfAnAddedRegionShowsThatItHasServed(t *testing.T) {
 	unmountAddedRegion(t, 0, 1)
 }
 
-// unmountAddedRegion also gives some of its nodes new machines.
+// unmountAddedRegion also gives some of its nodes new machines, until their folders are back.
 func unmountAddedRegion(t *testing.T, replaced ...int) {
 	playUnwatched(t, growingLayout(), func(w *world) {
 		partition, goBack := w.growAndWrite()
@@ -269,14 +269,20 @@ func unmountAddedRegion(t *testing.T, replaced ...int) {
 		w.kill(w.nodesIn(euNorth)...)()
 		m.settle()
 		restart := all(w.reboot(w.in(euNorth)...), m.swap(w.nodesIn(euNorth)...))
+		notes := map[*process]*marks.Roster{}
 		for _, i := range replaced {
-			w.nodesIn(euNorth)[i].roster = nil
+			p := w.nodesIn(euNorth)[i]
+			notes[p], p.roster = p.roster, nil
 		}
 		restart()
 		goBack(false)
 		w.run(10 * second)
 		w.expectNothingOld(partition)
-		m.swap(w.nodesIn(euNorth)...)()
+		restart = m.swap(w.nodesIn(euNorth)...)
+		for p, note := range notes {
+			p.roster = note
+		}
+		restart()
 		w.expectNext(usWest, partition, 1)
 	})
 }
