@@ -6,6 +6,8 @@ A model found it among the manual's warnings, which told the operator to wait fo
 
 **Fix.** Before it compares, the import asks every node of the source for its waiting sends. It waits two minutes for them, and then fails.
 
-**What is left.** Without the `admin` right, or a way to every node, it can only say that it could not ask. Refusing would stop imports that work today. A relay that has just begun counts its sends only once it has scanned for them, so the import wants three looks in a row that find none.
+At first, an import that could not ask every node only said so, and went on. Now one that lacks the right or the way [is refused](bug-import-from-homestead-forgets-once-ids.md). If some node is silent, it may be the one that relays the sends, so the import reads the outboxes themselves from any replica. That costs a reading of the whole source.
 
-**Test.** `TestAnImportComparesOnlyOnceItsSourcesSendsHaveArrived` in `internal/transfer/ingest`.
+A relay that has just begun counts its sends only once it has scanned for them, so the import wants three looks in a row that find none. The reading for the `ONCE` ids has the last word, and fails the import if an outbox has a send.
+
+**Tests.** `TestAnImportComparesOnlyOnceItsSourcesSendsHaveArrived` and `TestAnImportFromHomesteadTakesWaitingSendsAndOnceIDs`.

@@ -8,6 +8,8 @@
 
 **Fix.** Ids that move to another partition are stored in a second pass. That reads the local copy twice.
 
-**What is left.** The reply also stays under the key's old name, where an erasure of the user does not reach it, until the id expires. `import/tagged_import_hides_a_reply_from_erasure.py` shows that. Redacting that copy would also hide the replies of a tag with the same name. No cure has been tried.
+**The reply outlasted an erasure.** It also stayed under the key's old name, where no erasure of the user reached it (`import/tagged_import_hides_a_reply_from_erasure.py`). Redacting every such copy would have hidden the replies of a tag with the same name, as `{cart:17}:items` has. So the reply stays only if keys with that tag do, which an erasure of the user must name anyway. The moved copy never has the reply. It keeps the digest of its commands, or another use of the id in that partition would be told that it had run.
+
+**Cost.** If all of such a tag's keys have been deleted, a repeat gets `ERASED` in place of its reply.
 
 **Tests.** `TestAnImportFromHomesteadTakesWaitingSendsAndOnceIDs`, and `import/renamed_keys_id_displaces_a_users_own.py`.

@@ -9,7 +9,6 @@ import (
 	"net/url"
 	"os"
 	"os/signal"
-	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -19,7 +18,6 @@ import (
 	"github.com/redis/go-redis/v9"
 	"github.com/spf13/cobra"
 
-	"github.com/homestead-db/homestead/internal/backup/restore"
 	"github.com/homestead-db/homestead/internal/node/config"
 	"github.com/homestead-db/homestead/internal/node/status"
 	"github.com/homestead-db/homestead/internal/transfer/ingest"
@@ -68,6 +66,7 @@ If it is interrupted, run the same command again.`,
 	flags.BoolVar(&f.Replace, "replace", false, "overwrite keys that the cluster already has")
 	flags.BoolVar(&f.AcceptRestart, "accept-restart", false, "resume from a source that has restarted, and that you know to have kept its data")
 	flags.BoolVar(&f.AcceptLostReplicas, "accept-lost-replicas", false, "go on from a source that has lost a replica, and that you know to be the only primary")
+	flags.BoolVar(&f.KeysOnly, "keys-only", false, "leave behind another Homestead's ONCE ids, and any sends that it cannot be asked for")
 	flags.BoolVar(&f.Skip, "skip", false, "go on without the keys that cannot be imported")
 	flags.BoolVar(&f.CheckOnly, "check", false, "only list the keys that cannot be imported")
 	flags.StringVar(&f.State, "state", "homestead-import.state", "the `file` by which an import resumes, which it deletes once it has succeeded")
@@ -110,9 +109,7 @@ func (f *importFlags) run(cmd *cobra.Command) (err error) {
 	if f.Out = cmd.ErrOrStderr(); f.follow {
 		f.CutOver = awaitCutOver(cmd)
 	}
-	f.WaitingSends, f.CopyOnceIDs = waitingSends, func(ctx context.Context, source *load.Server, nameOf func(string) string) error {
-		return restore.CopyOnceIDs(ctx, source.Options, f.Cluster, nameOf, filepath.Dir(f.State), f.Out)
-	}
+	f.WaitingSends = waitingSends
 	return ingest.Run(ctx, f.Options)
 }
 

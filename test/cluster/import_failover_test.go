@@ -136,6 +136,33 @@ func TestAnImportCutsOverOnlyFromThePrimary(t *testing.T) {
 	}, syncAtOnce...)
 }
 
+func TestASurveyShowsThatKeysHaveLeftANodeAndComeBack(t *testing.T) {
+	w := world{TB: t}
+	w.runMove("as when a migration is undone", func(m *move) {
+		other, slot := valkeytest.Start(m, "--cluster-enabled", "yes"), m.source.ClusterKeySlot(m.Context(), "moved").Val()
+		m.there("CLUSTER", "ADDSLOTSRANGE", 0, 16383)
+		m.must(other.Do(m.Context(), "CLUSTER", "SET-CONFIG-EPOCH", 1).Err())
+		m.there("CLUSTER", "SET-CONFIG-EPOCH", 2)
+		m.meet(other)
+		m.awaitText("OK", m.source, "SET", "moved", 1)
+		m.awaitText("cluster_state:ok", other, "CLUSTER", "INFO")
+		source, err := load.Dial(m.Context(), redis.Options{Addr: m.source.Addr})
+		m.must(err)
+		defer func() { _ = source.Close() }()
+		before, err := source.Survey(m.Context(), func(error) {})
+		m.must(err)
+		m.must(other.Do(m.Context(), "CLUSTER", "SETSLOT", slot, "IMPORTING", m.source.Do(m.Context(), "CLUSTER", "MYID").Val()).Err())
+		for _, ends := range [][2]*valkeytest.Server{{m.source, other}, {other, m.source}} {
+			host, port, _ := net.SplitHostPort(ends[1].Addr)
+			m.awaitText("OK", ends[0], "MIGRATE", host, port, "moved", 0, 60_000)
+		}
+		m.must(other.Do(m.Context(), "CLUSTER", "SETSLOT", slot, "STABLE").Err())
+		if after, err := source.Survey(m.Context(), func(error) {}); err != nil || load.Same(before, after) {
+			m.Errorf("a walk that missed the key would pass (%v)", err)
+		}
+	}, "--cluster-enabled", "yes")
+}
+
 func TestAnImportNeverFollowsItsSourceBack(t *testing.T) {
 	w := startForImports(t)
 	fill := func(m *move, prefix string) {

@@ -1,7 +1,11 @@
 package cluster
 
 import (
+	"context"
+	"errors"
 	"fmt"
+	"net"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -9,6 +13,7 @@ import (
 
 	"github.com/homestead-db/homestead/internal/lab/dev"
 	"github.com/homestead-db/homestead/internal/lab/dev/devtest"
+	"github.com/homestead-db/homestead/internal/transfer/ingest"
 	"github.com/homestead-db/homestead/internal/transfer/load"
 )
 
@@ -20,6 +25,7 @@ func TestAnImportFromHomesteadTakesWaitingSendsAndOnceIDs(t *testing.T) {
 	}
 	old.surely(usWest, order...)
 	old.surely(usWest, "HS.DO", "cart:42", "ONCE", "add", "RUN", 2, "INCR", "cart:42")
+	old.surely(usWest, "HS.DO", "{cart:43}", "ONCE", "add", "RUN", 2, "INCR", "{cart:43}")
 	charge := func(key string) []any { return []any{"HS.DO", key, "ONCE", "checkout", "RUN", 2, "INCR", key} }
 	for user := range 8 { // enough for either key's slot to come first
 		old.surely(usWest, charge(fmt.Sprintf("cart:%d", user))...)
@@ -30,6 +36,7 @@ func TestAnImportFromHomesteadTakesWaitingSendsAndOnceIDs(t *testing.T) {
 	old.surely(usWest, "HS.DO", "{ann}", "ONCE", "mistake", "RUN", 4, "HS.SEND", "LPUSH", "{bob}", 5)
 
 	w := open(t, devtest.Start(t, twoRegions()).ManifestPath())
+	w.expectNothingLeftBehind(old)
 	run := w.startTool(t.TempDir(), "import", "--from", "redis://"+old.addr(usWest), "--addr", w.addr(usWest), "--tag", userTag)
 	run.await("Waiting for the source to deliver")
 	old.surely(usWest, "HS.DO", "homestead:send-errors", "ONCE", "free", "RUN", 2, "DEL", "homestead:send-errors")
@@ -46,11 +53,58 @@ func TestAnImportFromHomesteadTakesWaitingSendsAndOnceIDs(t *testing.T) {
 			t.Errorf("a repeat whose id a renamed key also had gives %s", got)
 		}
 	}
+	w.awaitText("ERASED", func() string { // as no erasure of {42} would reach a reply under that name
+		return fmt.Sprint(w.do(usWest, "HS.DO", "cart:42", "ONCE", "add", "RUN", 2, "INCR", "cart:42").Err())
+	})
+	if got := fmt.Sprint(w.surely(usWest, "HS.DO", "{cart:43}", "ONCE", "add", "RUN", 2, "INCR", "{cart:43}")); !strings.HasSuffix(got, "[1]]") {
+		t.Errorf("a repeat whose tag would be renamed if it were a key gives %s", got)
+	}
 	w.surely(usWest, "HS.ERASE", "{ann}")
 	w.awaitText("ERASED", func() string { return fmt.Sprint(w.do(usWest, order...).Err()) })
 	w.awaitText("already used", func() string {
 		return fmt.Sprint(w.do(usWest, "HS.DO", "{42}", "ONCE", "add", "RUN", 2, "INCR", "cart:{42}").Err())
 	})
+}
+
+// expectNothingLeftBehind runs imports that cannot ask all the nodes of a source whose send is stuck.
+func (w world) expectNothingLeftBehind(old world) {
+	const door = "127.0.0.1:1"
+	cluster, err := load.Dial(w.Context(), redis.Options{Addr: w.addr(usWest)})
+	w.must(err)
+	defer func() { _ = cluster.Close() }()
+	for walled, want := range map[bool]string{true: "would be left behind, so nothing was written", false: "Waiting for the source to deliver"} {
+		source, err := load.Dial(w.Context(), redis.Options{Addr: door, Dialer: func(ctx context.Context, network, addr string) (net.Conn, error) {
+			if addr == door {
+				addr = old.addr(usWest)
+			} else if walled {
+				return nil, errors.New("there is no route")
+			}
+			return new(net.Dialer).DialContext(ctx, network, addr)
+		}})
+		w.must(err)
+		ctx, cancel := context.WithCancelCause(w.Context())
+		err = ingest.Run(ctx, ingest.Options{
+			OpenSource: func() (ingest.Source, error) { return ingest.FromServer(source), nil }, Cluster: cluster, State: filepath.Join(w.TempDir(), "state"),
+			WaitingSends: func(context.Context, *load.Server) (int, error) { return 0, errors.New("a node is silent") },
+			Out:          stopAt{want, cancel},
+		})
+		if cancel(source.Close()); err == nil || !strings.Contains(err.Error(), want) {
+			w.Fatalf("an import that should have said %q gives %v", want, err)
+		}
+	}
+}
+
+// stopAt is a log that ends a context with a text, once that is written.
+type stopAt struct {
+	text string
+	stop context.CancelCauseFunc
+}
+
+func (s stopAt) Write(line []byte) (int, error) {
+	if strings.Contains(string(line), s.text) {
+		s.stop(errors.New(s.text))
+	}
+	return len(line), nil
 }
 
 func TestALoaderOutlivesTheOnlyLeader(t *testing.T) {

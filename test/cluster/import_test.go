@@ -284,10 +284,10 @@ func TestAnImportTouchesOnlyItsOwn(t *testing.T) {
 			m.eventually("a pin", func() error { return m.do(usEast, "HS.MOVE", key, usEast, "PIN").Err() })
 		}
 		late := newKey(usWest)
-		m.must(os.WriteFile(filepath.Join(m.dir, "homes.csv"), []byte("pinned,us-east\nelsewhere,us-west\n"+late+",us-east\n"), 0o600))
+		m.must(os.WriteFile(filepath.Join(m.dir, "homes.csv"), []byte("pinned,us-east\nelsewhere,us-west\nnobody,us-east\n"+late+",us-east\n"), 0o600))
 		run := m.follow("--homes", "homes.csv")
 		m.there("SET", late, 1)
-		run.cutOver().expect(true, `A pin keeps 1 partition in another region than homes.csv names: "elsewhere"`)
+		run.cutOver().expect(true, `A pin keeps 1 partition in another region than homes.csv names: "elsewhere"`, `as no key with the tag was imported: "nobody"`)
 		m.awaitHome(usWest, usEast, true, late, "{pinned}", "{elsewhere}")
 		m.eventually("a pinned route", func() error {
 			route, err := m.do(usWest, "HS.HOME", "{pinned}").Slice()

@@ -279,7 +279,9 @@ func (c *Cluster) Reach(ctx context.Context, region string) (addr string) {
 
 // ReachesAllShards reports whether each has a replica whose node answers.
 func (c *Cluster) ReachesAllShards(ctx context.Context) bool {
-	for range 3 { // as a pause of this process can use up an attempt
+	const attempts = 5 // as a brief cut, or a pause of this process, can use up some
+	pace := rate.NewLimiter(rate.Every(time.Second), 1)
+	for i := 0; i < attempts && pace.Wait(ctx) == nil; i++ {
 		if c.reachesAllNow(ctx) {
 			return true
 		}

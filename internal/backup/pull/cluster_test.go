@@ -69,9 +69,14 @@ func TestTheFormatIsNotThatOfAnOlderGateway(t *testing.T) {
 }
 
 func TestOneNodeThatAnswersIsNoWayToAllShards(t *testing.T) {
-	for _, second := range [][]int{{1}, {1, 0}} {
+	for _, trial := range []struct {
+		second []int
+		cut    time.Duration
+		want   bool
+	}{{[]int{1}, time.Hour, false}, {[]int{1, 0}, time.Hour, true}, {[]int{1}, 2500 * time.Millisecond, true}} {
+		second, healed := trial.second, time.Now().Add(trial.cut)
 		dial := func(_ context.Context, _, addr string) (net.Conn, error) {
-			if addr == "walled" {
+			if addr == "walled" && time.Now().Before(healed) {
 				return nil, net.ErrClosed
 			}
 			client, server := net.Pipe()
@@ -84,8 +89,8 @@ func TestOneNodeThatAnswersIsNoWayToAllShards(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if c.ReachesAllShards(t.Context()) != (len(second) == 2) {
-			t.Errorf("it is wrong about a shard on the nodes %v", second)
+		if c.ReachesAllShards(t.Context()) != trial.want {
+			t.Errorf("it is wrong about a shard on the nodes %v, after a cut of %v", second, trial.cut)
 		}
 		c.Close()
 	}

@@ -5,23 +5,19 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"math"
-	"slices"
 
 	"github.com/redis/go-redis/v9"
 
 	"github.com/homestead-db/homestead/internal/backup"
 	"github.com/homestead-db/homestead/internal/backup/archive"
 	"github.com/homestead-db/homestead/internal/backup/pull"
-	"github.com/homestead-db/homestead/internal/base/partition"
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/redis/command"
 	"github.com/homestead-db/homestead/internal/redis/event"
 	outcomes "github.com/homestead-db/homestead/internal/storage/once"
 	"github.com/homestead-db/homestead/internal/storage/store"
-	"github.com/homestead-db/homestead/internal/transfer/load"
 )
 
 // This file reads what a running cluster stores beside its keys.
@@ -132,53 +128,3 @@ func (j *job) eachRemembered(p *archive.Partition, visit func(hash uint64)) {
 }
 
 func isOnceID(w store.Write) bool { return w.Space == store.Outcomes && !outcomes.IsMarker(w.Key) }
-
-// CopyOnceIDs gives one cluster those of another, with their replies. If it lacks the rights or the way, it only says so.
-func CopyOnceIDs(ctx context.Context, from redis.Options, to *load.Server, nameOf func(key string) string, scratch string, log io.Writer) error {
-	source, err := dialForIDs(ctx, from, to)
-	if errors.Is(err, errNoWay) || errors.Is(err, pull.ErrEarlyFormat) || redis.HasErrorPrefix(err, "NOPERM") {
-		_, _ = fmt.Fprintf(log, "The source's ONCE ids are not imported, so a request that is repeated here runs again: %v\n", err)
-		return nil
-	} else if err != nil {
-		return fmt.Errorf("copying ONCE ids: %w", err)
-	}
-	defer source.Close()
-	loader, nowMillis := to.NewLoader(ctx), source.Began.Time().UnixMilli()
-	put := func(p *archive.Partition, name []byte) error {
-		u := &user{name: name, Load: command.Loadable(p.Effects, nil, nowMillis)}
-		// A marker would erase the replies that the user already has in the cluster.
-		u.Writes = slices.DeleteFunc(u.Writes, func(w store.Write) bool { return !isOnceID(w) })
-		u.ErasedAt = math.MaxInt64
-		for i := range u.Writes {
-			u.Writes[i] = command.MoveOutcome(u.Writes[i], name, nowMillis)
-		}
-		for _, piece := range u.pieces(pieceBytes, pieceWrites) {
-			if err := loader.Do(name, u.step(0, command.LoadPut, piece.effects), nil); err != nil {
-				return err
-			}
-		}
-		return nil
-	}
-	// A name may be both a key that gets a tag, and the tag of others. The first id to be stored stays, so the moved ones come last.
-	err = eachPresent(ctx, source, nil, scratch, log, func(p *archive.Partition) error { return put(p, p.Name) }, func(p *archive.Partition) error {
-		if name := partition.Of([]byte(nameOf(string(p.Name)))); !bytes.Equal(name, p.Name) {
-			return put(p, name)
-		}
-		return nil
-	})
-	return cmp.Or(loader.Flush(), err)
-}
-
-var errNoWay = errors.New("some shard of the source has no node that can be reached directly")
-
-func dialForIDs(ctx context.Context, from redis.Options, to *load.Server) (*pull.Cluster, error) {
-	if err := do(ctx, to, idleStep([]byte(NoteKey), nil)...).Err(); err != nil {
-		return nil, err
-	}
-	source, err := pull.Dial(ctx, from, captureRate)
-	if err == nil && !source.ReachesAllShards(ctx) {
-		source.Close()
-		return nil, cmp.Or(ctx.Err(), errNoWay)
-	}
-	return source, err
-}

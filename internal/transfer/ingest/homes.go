@@ -85,15 +85,15 @@ func (j *job) moveHomes(ctx context.Context) error {
 		return nil
 	}
 	var total int64
-	eachOwn := func(visit func(name []byte, region string) error) error {
-		return j.eachHome(func(name []byte, region string) error {
-			if !j.ledger.hasPartition(name) {
-				return nil
-			}
-			return visit(name, region)
-		})
-	}
-	if err := eachOwn(func([]byte, string) error { total++; return nil }); err != nil {
+	var passed set[string]
+	if err := j.eachHome(func(name []byte, _ string) error {
+		if j.ledger.hasPartition(name) {
+			total++
+		} else {
+			passed.put(string(name), true)
+		}
+		return nil
+	}); err != nil {
 		return err
 	}
 	partitions := func(n int64) string { return strings.Replace(progress.Keys(n), "key", "partition", 1) }
@@ -101,7 +101,10 @@ func (j *job) moveHomes(ctx context.Context) error {
 	defer meter.Stop()
 	var pinned set[string]
 	loader := j.Cluster.NewLoader(ctx)
-	err := eachOwn(func(name []byte, region string) error {
+	err := j.eachHome(func(name []byte, region string) error {
+		if !j.ledger.hasPartition(name) {
+			return nil
+		}
 		meter.Add(1)
 		return loader.Do(name, load.Command{"HS.MOVE", name, region, "KEEPPIN"}, func(answer *redis.Cmd) error {
 			if redis.HasErrorPrefix(answer.Err(), "PINNED") {
@@ -117,6 +120,9 @@ func (j *job) moveHomes(ctx context.Context) error {
 	}
 	if meter.Done(); pinned.size() > 0 {
 		say(j.Out, "A pin keeps %s in another region than %s names: %s", partitions(pinned.size()), j.Homes, examples(pinned.all()))
+	}
+	if passed.size() > 0 {
+		say(j.Out, "No home was set for %s in %s, as no key with the tag was imported: %s", partitions(passed.size()), j.Homes, examples(passed.all()))
 	}
 	return nil
 }

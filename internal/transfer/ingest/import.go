@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/homestead-db/homestead/internal/backup/restore"
 	"github.com/homestead-db/homestead/internal/base/progress"
 	"github.com/homestead-db/homestead/internal/transfer/load"
 )
@@ -40,8 +41,8 @@ type Options struct {
 	CheckOnly bool
 	// WaitingSends counts those of a Homestead that is the source. With an error, there may be more.
 	WaitingSends func(context.Context, *load.Server) (int, error)
-	// CopyOnceIDs gives the cluster those of such a source.
-	CopyOnceIDs func(_ context.Context, _ *load.Server, nameOf func(key string) string) error
+	// KeysOnly has it leave such a source's ONCE ids behind, and any sends that it cannot ask for.
+	KeysOnly bool
 	// CutOver, unless nil, has it follow the source's changes. It is called once the first copy is
 	// finished, and returns a channel that is closed when the operator asks for the cut-over.
 	CutOver func() <-chan struct{}
@@ -52,6 +53,8 @@ type job struct {
 	Options
 	source Source
 	ledger *ledger
+	// unkeyed is nil unless the source is a Homestead, from which more than keys is wanted.
+	unkeyed *restore.Import
 	// leftOut has the source's keys that cannot be taken as they now are.
 	leftOut findings
 	// elsewhere counts those that are left out for being in another database.
@@ -109,12 +112,15 @@ func (j *job) importKeys(ctx context.Context) (err error) {
 	if j.ledger.resumed {
 		say(j.Out, "Resuming the import in %s.", j.State)
 	}
+	if err := j.checkUnkeyed(ctx); err != nil {
+		return err
+	}
 	if err := j.untilUndisturbed(ctx, (*pass).check); err != nil || j.CheckOnly {
 		return err
 	}
 	err = j.untilUndisturbed(ctx, (*pass).copy)
-	if s := j.source.server(); err == nil && s != nil && s.IsHomestead() {
-		err = j.CopyOnceIDs(ctx, s, j.Tags.nameOf)
+	if err == nil && j.unkeyed != nil {
+		err = j.unkeyed.CopyOnceIDs(ctx)
 	}
 	if err == nil {
 		err = j.ledger.finish() // before the verdict, as the keys are the application's from then on

@@ -3,10 +3,26 @@ package ingest
 import (
 	"context"
 	"fmt"
+	"path/filepath"
 	"time"
 
+	"github.com/homestead-db/homestead/internal/backup/restore"
 	"github.com/homestead-db/homestead/internal/transfer/load"
 )
+
+// checkUnkeyed fails if the source is a Homestead whose ONCE ids or sends would be left behind.
+func (j *job) checkUnkeyed(ctx context.Context) error {
+	s := j.source.server()
+	if s == nil || !s.IsHomestead() || j.KeysOnly {
+		return nil
+	}
+	j.unkeyed = &restore.Import{From: s.Options, To: j.Cluster, NameOf: j.Tags.nameOf, Scratch: filepath.Dir(j.State), Log: j.Out}
+	if err := j.unkeyed.Check(ctx); err != nil {
+		return fmt.Errorf("the source's ONCE ids and waiting sends would be left behind, so nothing was written: %w\n"+
+			"They take the admin right on both sides, and a way to the source's nodes. If the application uses neither, add --keys-only", err)
+	}
+	return nil
+}
 
 // awaitHomestead returns once a source that is one shows all that its clients have done so far.
 func (p *pass) awaitHomestead() error {
@@ -24,7 +40,12 @@ func (j *job) awaitSends(ctx context.Context, source *load.Server) error {
 	const looks = 3 // as a new relay has yet to find its sends, and one send may make another
 	for began, said, quiet := time.Now(), false, 0; ; {
 		waiting, err := j.WaitingSends(ctx, source)
-		if quiet++; waiting > 0 {
+		if quiet++; waiting == 0 && quiet == looks && err != nil && j.unkeyed != nil { // so a silent node may be the one that relays them
+			if waiting, err = j.unkeyed.CountSenders(ctx); err != nil {
+				return fmt.Errorf("looking for the source's waiting sends: %w", err)
+			}
+		}
+		if waiting > 0 {
 			quiet = 0
 		}
 		switch {

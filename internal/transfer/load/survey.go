@@ -178,6 +178,9 @@ func describe(ctx context.Context, node *redis.Client, inCluster bool) (p *Part,
 	p.Replicates = p.info["repl_backlog_active"] == "1"
 	p.notePredecessor(p.info)
 	p.Version = fmt.Sprintln(p.info["run_id"], p.info["master_replid"], calls(p.info, "swapdb"), p.info["cluster_my_epoch"], p.slots)
+	if inCluster { // as keys may have left and come back, with no trace in the slots
+		p.Version += calls(p.info, "migrate")
+	}
 	p.Reaps = p.info["role"] == "master" && p.info["paused_actions"] == "none"
 	p.clock, err = readClock(func() (int64, error) {
 		now, err := node.Time(ctx).Result()

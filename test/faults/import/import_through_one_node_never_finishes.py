@@ -1,6 +1,6 @@
-"""moving-data.md: copying ONCE ids takes "a way to each of its nodes. The import says so if it lacks a right or a way."
+"""moving-data.md: without a way to each shard of the source, "the import stops before it writes", and `--keys-only` does without.
 
-A firewall lets the import reach one node of the source, which holds only some of the shards. It must finish, as it did before, and as it does if it reaches only a gateway.
+A firewall lets the import reach one node of the source, which holds only some of the shards. It must refuse without writing, and then finish with --keys-only.
 With --control it reaches all nodes."""
 from lib.backups import *
 
@@ -10,6 +10,10 @@ with real(shards=1, regions=("west", "east"), port=15200) as target, real(shards
     ports = ", ".join(str(source.port(n)) for n in source.names()[1:])
     control or subprocess.run(["nft", f"table inet cut {{ chain c {{ type filter hook input priority 0; tcp dport {{ {ports} }} reject with tcp reset; }}; }}"], check=True)
     os.chdir(target.dir)
-    done = tool(target, "import", "--from", "redis://" + source.addr("west-1"), "--addr", target.addr("west-1"))
+    run = lambda *flags: tool(target, "import", "--from", "redis://" + source.addr("west-1"), "--addr", target.addr("west-1"), *flags)
+    if not control:
+        print(said(refused := run()))
+        need(refused.returncode == 1 and "--keys-only" in refused.stderr and ask(target, "west-1", "DBSIZE") == 0, "it did not refuse before writing")
+    done = run() if control else run("--keys-only")
     print(*done.stderr.splitlines()[-3:], sep="\n")
     sys.exit(done.returncode)
