@@ -9,7 +9,8 @@ import (
 
 // A machine may make a claim, on something that it took from provisional entries and that no graft
 // could bring back. A member tells its leader of that before it asks for a copy. A leader that
-// falls short of it then stands aside, once, so that the claimant's log is the best.
+// falls short of it then stands aside, once, so that the claimant's log is the best. If that cannot help,
+// its machine may load the claimant's data instead.
 
 // Claim returns that of a leader's voter, or nil.
 func (g *Group) Claim(id topology.NodeID) []byte {
@@ -41,11 +42,32 @@ func (g *Group) givesWay(p *peer, now time.Duration) bool {
 		return false
 	}
 	hinders := func(o *peer) bool {
-		return g.members.votes(o.id) && (g.bootstrap.founder(o.id) == nil || o.standing.Compare(p.standing) > 0)
+		return g.members.votes(o.id) && (g.bootstrap.founder(o.id) == nil || o != p && o.ticket == 0 || o.standing.Compare(p.standing) > 0)
 	}
 	if slices.ContainsFunc(g.leader.peers, hinders) || !g.machine.FallsShortOf(p.claim) {
 		return false
 	}
 	g.standAside(now, "a member has loaded a copy that goes further than its own data")
 	return true
+}
+
+// Claimant returns a voter that has yet to be rebuilt, and whose claim goes beyond its leader's machine, or else zero.
+// A leader that can commit without it holds that rebuild back, as the machine may have to load the member's data.
+func (g *Group) Claimant() topology.NodeID {
+	l, now := g.leader, g.env.Now()
+	if l == nil || l.releasedClaimant || g.established() || !l.serving && now-l.since >= absenceTime {
+		return 0
+	}
+	for _, p := range l.peers {
+		if g.members.votes(p.id) && p.stale && !p.damaged && now-p.silentSince < absenceTime && p.claim != nil && g.machine.FallsShortOf(p.claim) {
+			return p.id
+		}
+	}
+	return 0
+}
+
+// ReleaseClaimant follows the one try at that load. What the member has logged since its copy may now be grafted.
+func (g *Group) ReleaseClaimant() {
+	g.leader.releasedClaimant = true
+	clear(g.leader.canvass.passes)
 }

@@ -11,7 +11,8 @@ import (
 // Unlike entries, it cannot be grafted onto that member's log, and yet it may be the last of some confirmed writes.
 //
 // So a replica that has loaded one makes a claim, which outlasts a rebuild. The better log gives way
-// to it if it can: see group's aside.go. Failing that, no recovery goes on until it has heard of as much.
+// to it if it can: see group's claim.go. Or the cell loads the member's data. Failing that,
+// no recovery goes on until it has heard of as much.
 
 // A LoadedEnds says how far the lanes have gone on a disk. It lapses once its cell has ended that
 // recovery or a later one, or has been declared lost.
@@ -118,4 +119,10 @@ func (e *Replicator) Claimants() (nodes []topology.NodeID) {
 		}
 	}
 	return nodes
+}
+
+// AwaitsClaimOf reports whether the recovery has heard from every region, and none has as much as a member claims.
+func (e *Replicator) AwaitsClaimOf(node topology.NodeID) bool {
+	regions, nodes := e.Awaited()
+	return len(regions) == 0 && slices.Contains(nodes, node) && slices.Contains(e.Claimants(), node)
 }

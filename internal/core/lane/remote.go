@@ -33,6 +33,11 @@ func (s *State) Accepts(summary *State) bool {
 		summary.lineages[s.Region].Losses > s.lineages[s.Region].Losses {
 		return false
 	}
+	return s.LeadsTo(summary)
+}
+
+// LeadsTo reports whether a copy would cost the lanes only entries that it has overruled.
+func (s *State) LeadsTo(summary *State) bool {
 	for id := range s.Logs {
 		if log, copied := &s.Logs[id], summary.Logs[id].Last(); !log.Holds(copied) && copied.Before(log.Last()) {
 			return false

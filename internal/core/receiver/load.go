@@ -1,6 +1,7 @@
 package receiver
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -40,6 +41,7 @@ type Leader interface {
 // its data and its log, so it is still a source, and can thaw if the logs will do after all.
 //
 // A damaged cell's last resort is a member of its own that is behind the log, but has missed nothing that the lanes have applied.
+// So is that of a recovery which waits for what a member has loaded: see lane/claim.go.
 type RegionCopy struct {
 	receiver   *Receiver
 	leader     Leader
@@ -54,6 +56,9 @@ type attempt struct {
 	member   topology.NodeID // if that is the cell's own
 	needs    lane.Vector
 	merging  *merging
+	// claimant is the member whose data the cell has frozen for. It is asked once.
+	claimant      topology.NodeID
+	askedClaimant bool
 	// strandedAt is since when no region has had a copy that would do.
 	strandedAt time.Duration
 	// beginAt leaves time for the members to say whether they have room.
@@ -157,6 +162,8 @@ func (l *RegionCopy) Tick(now time.Duration) {
 		r.noRoom.level = headroom.Overdrawn
 		r.noRoom.extend(now)
 		l.freeze()
+	case !l.lanes().Loading && l.unapplied == 0:
+		l.tickClaimant()
 	case !l.lanes().Loading:
 	case l.transfer != nil && (l.merging != nil || !l.transfer.Complete()) && !l.mayStage(now):
 		l.drop(now)
@@ -168,6 +175,26 @@ func (l *RegionCopy) Tick(now time.Duration) {
 	if l.lanes().Loading && l.transfer != nil && !l.transfer.Complete() {
 		l.pursue(now)
 	}
+}
+
+// tickClaimant freezes the cell for a claimant's data, and lets that member be rebuilt once it has thawed.
+func (l *RegionCopy) tickClaimant() {
+	if l.claimant != 0 {
+		l.claimant = 0
+		l.receiver.replica.Group().ReleaseClaimant()
+	} else if id := l.awaitedClaimant(); id != 0 {
+		l.receiver.logger.Warn("a member has loaded writes that no region has, so loading its data")
+		l.freeze()
+		l.claimant = id
+	}
+}
+
+// awaitedClaimant returns the member whose data alone can end the cell's recovery, or zero.
+func (l *RegionCopy) awaitedClaimant() topology.NodeID {
+	if id := l.receiver.replica.Group().Claimant(); id != 0 && l.replicator.AwaitsClaimOf(id) {
+		return id
+	}
+	return 0
 }
 
 // mayStage reports whether the members have room for more of a copy.
@@ -226,6 +253,12 @@ func (l *RegionCopy) choose(now time.Duration) {
 		l.propose(&Freeze{}) // which drops a merge that another leader began, or a part that this one lacks
 		return
 	}
+	if own := r.self.Region; l.claimant != 0 && !l.askedClaimant && l.claimant == l.awaitedClaimant() {
+		if l.askedClaimant = now >= l.beginAt && l.mayStage(now) && r.env.Link(own).MayCopy(now); l.askedClaimant {
+			l.download(ResumePoint{From: own}, lane.Vector{}, now)
+		}
+		return
+	}
 	gone = gone || tear.Torn
 	if !gone && !aside && !r.replica.Unsound() {
 		// This may be the only cell that can catch up in every lane.
@@ -279,7 +312,7 @@ func (l *RegionCopy) download(at ResumePoint, merging lane.Vector, now time.Dura
 	r, send := l.receiver, func(m *snapshot.Request) { l.leader.Send(at.From, m) }
 	if l.member = 0; at.From == r.self.Region {
 		r.logger.Info("loading the data of a member that is behind the log")
-		member := r.replica.Group().SoundLaggard()
+		member := cmp.Or(l.claimant, r.replica.Group().SoundLaggard())
 		l.member, send = member, func(m *snapshot.Request) { r.env.SendBulk(member, m) }
 	}
 	l.from, r.noRoom.level = at.From, l.leader.Shortage()
@@ -320,7 +353,7 @@ func (l *RegionCopy) Receive(m *snapshot.Chunk) {
 		record := &Chunk{Snapshot: m.Snapshot, Cursor: m.Cursor, Next: m.Next, Effects: m.Effects, From: l.from, End: m.End().Offset, Merges: t.Merges()}
 		if m.Last() {
 			summary := l.receiver.replica.Decode(m.Meta).Lanes
-			if l.member != 0 && !l.lanes().Includes(summary) { // it may be of a history that was given up
+			if l.member != 0 && !l.isOfOwnHistory(summary) {
 				l.shunned[l.from] = now + damagedShunTime
 				l.abandon()
 				return
@@ -336,6 +369,14 @@ func (l *RegionCopy) Receive(m *snapshot.Chunk) {
 		l.propose(record)
 	}
 	l.Tick(now)
+}
+
+// isOfOwnHistory reports whether a member's copy is. It may instead be of one that was given up.
+func (l *RegionCopy) isOfOwnHistory(summary *lane.State) bool {
+	if l.member == l.claimant {
+		return l.lanes().LeadsTo(summary)
+	}
+	return l.lanes().Includes(summary)
 }
 
 // conflict follows a copy that would overwrite final entries.

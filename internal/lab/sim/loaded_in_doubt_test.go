@@ -49,12 +49,37 @@ func TestACopyThatWasLoadedInDoubtHoldsItsWrites(t *testing.T) {
 	})
 }
 
-// outrankForGood also puts one loader back on its old disk, so that any two members have a log that is better than the other loader's.
+// One loader is back on its old disk too, so that any two members have a log that is better than the other loader's.
+// The power may fail again at any moment of the load from that one.
+func TestACellLoadsTheCopyThatOnlyItsOutrankedMemberHas(t *testing.T) {
+	t.Parallel()
+	first, last := flaggedSeeds(t, 4)
+	for seed := first; seed <= last; seed++ {
+		playSeed(t, threeCrampedRegions(), seed, func(w *world) {
+			l, east := w.loadInDoubt(), w.nodesIn(usEast)
+			all(w.reboot(w.nodes()...), l.restore(l.rest...), l.restore(l.loaders[1]), l.third)()
+			w.until("the load", func() bool {
+				return w.coverage["a member has loaded writes that no region has, so loading its data"] > 0
+			})
+			if w.run(w.between(0, 400*millisecond)); seed > 1 {
+				pick(w.random, stops...)(w, pick(w.random, w.nodes(), east, l.rest)...)()
+			}
+			w.giveUpFolders(l.partition, l.loaders...)
+			w.expectNext(usWest, l.partition, 2)
+		})
+	}
+}
+
+// outrankForGood is the same, but that old disk is late. The leader then has to rebuild the other loader before it can commit anything.
 func (w *world) outrankForGood(l loadInDoubt) (latest func(...*process) func()) {
-	reboot := w.reboot(w.nodes()...)
 	holder, other := l.loaders[0], l.loaders[1]
+	reboot := w.reboot(others(w.nodes(), other)...)
+	w.reboot(other)
 	latest = w.backUp()
-	all(reboot, l.restore(l.rest...), l.restore(other), l.third)()
+	late := l.restore(other)
+	all(reboot, l.restore(l.rest...), l.third)()
+	w.run(10 * second)
+	late()
 	w.run(15 * second)
 	w.expectWait(usWest, l.partition, "writes that "+holder.node.Name+" had copied")
 	w.expect(len(holder.givenUp()) > 0, "the copy was not set aside")
