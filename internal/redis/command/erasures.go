@@ -54,7 +54,7 @@ func replayErasure(old *store.Bank, slot topology.Slot, env Env) error {
 		pending := old.NewPending()
 		pending.Begin(&tx, slot)
 		r.begin(&tx, env, nil, false)
-		if r.alone = true; first && r.erasedAt() >= env.NowMillis {
+		if r.alone, r.restoring = true, true; first && r.erasedAt() >= env.NowMillis {
 			return cmp.Or(r.refusal, tx.End())
 		}
 		err := erase(&r, nil)

@@ -88,6 +88,9 @@ const errErasedTooOften replyError = "ERR the partition has been erased too ofte
 // erase is HS.ERASE. Beside deleting the keys, it leaves two things. A marker among the partition's outcomes voids
 // their replies, and has each replica purge its disk. A tombstone stays for good, so that no restore undoes it.
 func erase(r *Runner, _ [][]byte) error {
+	if len(r.env.Partition) > MaxKeyBytes && !r.restoring { // v0.7.0 took such names
+		return errKeyTooLong
+	}
 	marker, ok := once.Marker(r.erasedUpTo(), r.latest())
 	if !ok {
 		return errErasedTooOften
