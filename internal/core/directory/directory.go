@@ -235,5 +235,5 @@ func (d *Directory) absent(id topology.NodeID) bool { return d.table.absence(id)
 
 // Stuck reports whether too many members of a cell of this region are down for it to elect a leader. Any goroutine may call it.
 func (d *Directory) Stuck(shard topology.Shard) bool {
-	return d.Record(d.Self.Region).Cells[shard].stuck(d.absent)
+	return d.hearsNoNode() || d.Record(d.Self.Region).Cells[shard].stuck(d.absent)
 }

@@ -40,3 +40,6 @@ func (d *Directory) tell(to topology.NodeID, news News) {
 	}
 	d.Env.Send(to, &news)
 }
+
+// hearsNoNode reports whether this is a gateway whose region has fallen silent. If all its nodes die at once, none is left to say so.
+func (d *Directory) hearsNoNode() bool { return d.gossip.unanswered.Load() > missedPings+1 }

@@ -45,3 +45,23 @@ func TestAGatewaysCopyOfALeadDoesNotHideItsMembers(t *testing.T) {
 		}
 	}
 }
+
+func TestAGatewayNoticesThatAllItsNodesHaveDiedAtOnce(t *testing.T) {
+	c := newCrowd(t, 3)
+	gateway := c.start(topology.Node{ID: 7}, true)
+	stuck := func(want bool) func(*member) bool {
+		return func(m *member) bool { return m != gateway || m.Stuck(0) == want }
+	}
+	c.run(time.Second)
+	for _, m := range c.members[:3] {
+		m.dead = true
+	}
+	c.within(1500*time.Millisecond, "the deaths", stuck(true))
+	c.members[0].dead, c.members[1].dead = false, false
+	c.within(3*time.Second, "the return of two", stuck(false))
+	for range 500 {
+		if c.run(tick); gateway.Stuck(0) {
+			t.Fatal("it takes a cell with two members for stuck")
+		}
+	}
+}

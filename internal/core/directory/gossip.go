@@ -2,6 +2,7 @@ package directory
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
@@ -42,6 +43,8 @@ type gossip struct {
 	listeners  []listener
 	// caughtUp is set once a node has been heard that has no later record of this region.
 	caughtUp bool
+	// unanswered counts a gateway's pings since a node of its region was last heard. Any goroutine may read it.
+	unanswered atomic.Int64
 }
 
 type watch struct {
@@ -104,7 +107,9 @@ func (d *Directory) tickGossip(now time.Duration) {
 		g.listeners = slices.DeleteFunc(g.listeners, func(l listener) bool { return now-l.heardAt > listenTime })
 		d.pingSuccessors(now)
 		d.pingPartners(now)
-		g.rounds++
+		if g.rounds++; d.Gateway {
+			g.unanswered.Add(1)
+		}
 	}
 	if g.urgent {
 		g.urgent = false
@@ -220,6 +225,7 @@ func (d *Directory) onPing(from topology.NodeID, m *Ping) {
 	if m.Region != d.Self.Region {
 		return
 	}
+	g.unanswered.Store(0)
 	for i := range g.successors {
 		if g.successors[i].node == from {
 			g.successors[i].missed = 0
