@@ -163,7 +163,7 @@ func (c *conn) lookUp(requests []request) {
 // readPlain answers a request without a call, unless it needs any of what dispatch does.
 func (c *conn) readPlain(r *request) bool {
 	w, key, spec := c.work, &r.key, r.spec
-	if w.batch.void.Has(key.Slot) || c.tx != nil || c.wouldCache || c.right < access.Read && r.session == nil || c.leaveLobby != nil || c.expired() != nil {
+	if w.batch.void.Has(key.Slot) || c.tx != nil || c.wouldCache || c.right < access.Read && r.session == nil || c.leaveLobby != nil || c.expired() != nil || c.settles() {
 		return false
 	}
 	if keys := c.user.Keys; keys != nil && (!keys.Allow(key.Key) || !keys.Allow(r.args[1])) || c.routing != nil && !c.belongsHere(key.Slot) {

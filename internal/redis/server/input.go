@@ -187,8 +187,10 @@ func (c *conn) count(size int) {
 }
 
 func (c *conn) run(args [][]byte) {
-	if len(args) > 0 && (c.leaveLobby == nil || c.mayRunFromLobby(args)) && (!c.held() || c.awaitRelease(args[0])) {
-		if c.crowded && !c.hasRoom() && !c.inMulti() && describesServer(args[0]) {
+	if len(args) > 0 && (c.leaveLobby == nil || c.mayRunFromLobby(args)) && (!c.held() || c.awaitRelease(args)) {
+		if c.settles() && c.putsOff(args) {
+			c.work.out = resp.AppendError(c.work.out, errPutOff.Error())
+		} else if c.crowded && !c.hasRoom() && !c.inMulti() && describesServer(args[0]) {
 			c.refuse(shape{readOnly: true}, admission.CauseUnread)
 		} else {
 			c.execute(args)

@@ -34,6 +34,9 @@ type parting struct {
 	movedAt   time.Duration
 	batchAt   time.Duration // see UnbatchedFor
 	held      bool          // see parting_together.go
+	heldAt    time.Duration
+	// These say that its pipeline's end has been put off, and that it is held with such a request: see parting_loads.go.
+	puttingOff, repeats bool
 }
 
 // part returns once all the connections have ended, or the context has.

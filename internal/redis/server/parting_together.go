@@ -82,6 +82,8 @@ func (c *conn) pollHolding(began, now time.Duration) bool {
 	}
 	s := c.situation(began, now)
 	switch stage := s.Stage(); {
+	case p.held && c.loads(now):
+		return c.pollLoader(now)
 	case p.held || stage == library.CutOff:
 		return true
 	case stage == library.Closing && c.tx == nil:
@@ -96,9 +98,12 @@ func (c *conn) pollHolding(began, now time.Duration) bool {
 }
 
 func (c *conn) hold() {
-	c.parting.held, c.parting.stage = true, library.Serving
+	p := &c.parting
+	p.held, p.heldAt, p.puttingOff, p.stage = true, poll.Now(), false, library.Serving
 	c.releaseWithheld(0)
 }
+
+func (c *conn) release() { c.parting.held, c.parting.stage = false, library.Withholding }
 
 func (c *conn) held() bool { return c.parting.held && c.has(library.ClosesTogether) }
 
@@ -106,27 +111,30 @@ func (c *conn) held() bool { return c.parting.held && c.has(library.ClosesTogeth
 func (c *conn) settles() bool { return c.server.settling.Load() && c.has(library.ClosesTogether) }
 
 // awaitRelease precedes a held connection's request, and reports whether that may run.
-func (c *conn) awaitRelease(name []byte) bool {
-	switch lower(name) {
+func (c *conn) awaitRelease(args [][]byte) bool {
+	switch lower(args[0]) {
 	case "auth", "hello", "client", "cluster", "command", "ping", "unwatch":
 		return true
 	}
-	if spec := command.Lookup(name); spec != nil && spec.Flags&command.ReadOnly != 0 {
+	p, spec := &c.parting, command.Lookup(args[0])
+	if p.repeats = c.wasPutOff(args); !p.repeats && spec != nil && spec.Flags&command.ReadOnly != 0 {
 		return true
 	}
 	closed := c.awaitClosing(roundTime - (poll.Now()-c.server.settlingSince)%roundTime)
-	if !closed {
-		c.parting.held, c.parting.stage = false, library.Withholding
+	if p.repeats = false; !closed {
+		c.release()
 	}
 	return !closed
 }
 
-// awaitClosing reports whether the node closes its connections within some time, and then ends this one.
+// awaitClosing reports whether the node closes its connections within some time, and then ends this one. A release ends the wait.
 func (c *conn) awaitClosing(limit time.Duration) (closed bool) {
-	closing, until := c.server.closing, c.now+limit
+	closing, until, held := c.server.closing, c.now+limit, c.parting.held
 	defer c.wakeAt(until).Stop()
 	defer context.AfterFunc(closing, c.task.Wake)()
-	c.await(func() bool { return closing.Err() != nil || c.stopped.Load() || c.now >= until })
+	c.await(func() bool {
+		return closing.Err() != nil || c.stopped.Load() || c.now >= until || held && !c.parting.held
+	})
 	if closing.Err() != nil {
 		c.stopReading()
 	}

@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"errors"
+	"slices"
 	"testing"
 
 	"github.com/homestead-db/homestead/internal/sys/poll"
@@ -89,4 +90,31 @@ func TestANewConnectionOfRedisPyLetsItsClosedOnesFailFirst(t *testing.T) {
 	if p.play("CLIENT SETINFO LIB-NAME redis-py -> OK"); poll.Now()-began < refreshTime {
 		t.Error("it may write at once")
 	}
+}
+
+// The busy connection keeps the stop from ending for as long as the test needs.
+func TestAStopLeavesALoaderOfRedisPyOneRequestToSendAgain(t *testing.T) {
+	t.Parallel()
+	const writes = 500
+	r := startRoutedRig(t, nil)
+	r.stopWindows()
+	busy, loader := r.dialNamed("redis-py"), r.dialNamed("redis-py")
+	busy.play("WATCH c -> OK")
+	loader.play("SET b 0 -> OK")
+	stopped := r.beginStop()
+	eventually(t, "the loader is held", func() bool {
+		return slices.ContainsFunc(r.connections(), func(c *conn) bool {
+			c.mu.Lock()
+			defer c.mu.Unlock()
+			return c.held()
+		})
+	})
+	busy.play("GET c -> nil")
+	loader.send(slices.Repeat([]string{"INCR b"}, writes)...)
+	loader.expect(slices.Repeat([]string{"…"}, writes-2)...)
+	loader.expect("499", "-"+string(errPutOff))
+	busy.play("GET c -> nil")
+	loader.play("INCR b -> -" + string(errPutOff))
+	busy.play("GET b -> \"499\"\nUNWATCH -> OK")
+	must(t, errors.Join(busy.Close(), loader.Close(), <-stopped))
 }

@@ -154,6 +154,8 @@ type Server struct {
 	// settling is set once a stop has begun to hold connections, at settlingSince: see parting_together.go.
 	settling      atomic.Bool
 	settlingSince time.Duration
+	// putOff has the digests of some requests: see parting_loads.go.
+	putOff sync.Map
 
 	closing   context.Context // done once that closes the connections that it has held
 	closeHeld context.CancelFunc
