@@ -126,6 +126,8 @@ func (unopened) AwaitDrains(_ []topology.Redirect, done func(topology.Drained)) 
 	done(topology.Drained{})
 }
 
+func (unopened) Notify(_ topology.NodeID, _ topology.Redirect, done func()) { done() }
+
 func (unopened) Watches() *watches.Ledger { return watches.NewLedger(0) }
 
 func (unopened) AskOfWatches(_ watches.Request, done func(watches.Report)) { done(watches.Report{}) }

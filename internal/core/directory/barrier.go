@@ -15,7 +15,12 @@ type Barrier struct {
 	Answer bool
 	// Drained is an answer's report. A question has the states that it asks some redirects to take.
 	topology.Drained
+	// Notice says that a question only tells of the sender's own redirects, and is answered at once.
+	Notice bool
 }
+
+// noticesSince is the first format that has Barrier.Notice.
+const noticesSince wire.Version = 7
 
 // Code implements wire.Value.
 func (m *Barrier) Code(c *wire.Codec) {
@@ -29,6 +34,9 @@ func (m *Barrier) Code(c *wire.Codec) {
 		wire.Int(c, &r.State)
 		c.Bool(&r.Holding)
 	})
+	if c.Since(noticesSince) {
+		c.Bool(&m.Notice)
+	}
 }
 
 // maxRedirects fit in a message. Each is answered within moments, unless its client ignores MOVED.
@@ -57,6 +65,7 @@ type barrier struct {
 	awaited      []topology.NodeID
 	askAt, endAt time.Duration
 	requests     []topology.Redirect
+	notice       bool
 	report       topology.Drained
 	done         func(topology.Drained)
 }
@@ -69,9 +78,22 @@ type asker struct {
 // AwaitDrains calls done once each of the region's other nodes has advanced the requested redirects and drained, or is
 // down. Any of them may have a client's earlier requests, as its map may be many moves old.
 func (d *Directory) AwaitDrains(requests []topology.Redirect, done func(topology.Drained)) {
-	b := &barrier{id: d.Env.Random(), endAt: d.Env.Now() + maxBarrierTime, requests: clip(requests), done: done}
+	d.beginBarrier(&barrier{requests: clip(requests), done: done}, 0)
+}
+
+// Notify calls done once a node has heard of one of this node's redirects, or is down. Zero stands for all the others.
+func (d *Directory) Notify(node topology.NodeID, r topology.Redirect, done func()) {
+	if d.Format.Version() < noticesSince {
+		done()
+		return
+	}
+	d.beginBarrier(&barrier{requests: []topology.Redirect{r}, notice: true, done: func(topology.Drained) { done() }}, node)
+}
+
+func (d *Directory) beginBarrier(b *barrier, only topology.NodeID) {
+	b.id, b.endAt = d.Env.Random(), d.Env.Now()+maxBarrierTime
 	for _, n := range d.local().Nodes {
-		if n.ID != d.Self.ID {
+		if n.ID != d.Self.ID && (only == 0 || n.ID == only) {
 			b.awaited = append(b.awaited, n.ID)
 		}
 	}
@@ -92,7 +114,7 @@ func (d *Directory) tickBarriers(now time.Duration) {
 		if now >= b.askAt && d.writesBarriers() {
 			b.askAt = now + pingInterval
 			for _, id := range b.awaited {
-				d.Env.Send(id, &Barrier{ID: b.id, Drained: topology.Drained{Redirects: b.requests}})
+				d.Env.Send(id, &Barrier{ID: b.id, Drained: topology.Drained{Redirects: b.requests}, Notice: b.notice})
 			}
 		}
 		return false
@@ -104,7 +126,14 @@ func (d *Directory) onBarrier(from topology.NodeID, m *Barrier) {
 	if !d.writesBarriers() { // it will be asked again
 		return
 	}
-	if !m.Answer {
+	if m.Notice {
+		if clients := d.layouts.clients; clients != nil {
+			for _, r := range m.Redirects {
+				clients.Note(r)
+			}
+		}
+		d.Env.Send(from, &Barrier{ID: m.ID, Answer: true})
+	} else if !m.Answer {
 		if clients := d.layouts.clients; clients != nil {
 			for _, r := range m.Redirects {
 				clients.Advance(r)

@@ -51,6 +51,7 @@ type someClients struct {
 	watched  map[topology.Slot]bool
 	drains   int
 	advanced []topology.Redirect
+	noted    []topology.Redirect
 }
 
 func (s *someClients) WithWatches(f func(func(topology.Slot) bool)) {
@@ -60,6 +61,8 @@ func (s *someClients) WithWatches(f func(func(topology.Slot) bool)) {
 func (s *someClients) HasWatchers() bool { return s.watched != nil }
 
 func (s *someClients) Advance(r topology.Redirect) { s.advanced = append(s.advanced, r) }
+
+func (s *someClients) Note(r topology.Redirect) { s.noted = append(s.noted, r) }
 
 func (s *someClients) Drain() topology.Drained {
 	s.drains++
@@ -151,6 +154,25 @@ func TestABarrierWaitsForEveryNodeThatIsUp(t *testing.T) {
 	}
 	if c.run(2 * time.Second); len(answers) != 3 {
 		t.Fatal("it waits for a node that is down")
+	}
+}
+
+func TestANoticeOfARedirectStartsNoDrain(t *testing.T) {
+	c := newPortedCrowd(t)
+	for _, m := range c.members {
+		m.Format.Raise(noticesSince)
+	}
+	target, other := c.serve(2, 7), c.serve(3, 7)
+	redirect, ended := topology.Redirect{ID: 9, Slot: 7, Digest: 5}, 0
+	for _, to := range []topology.NodeID{2, 0} {
+		c.members[0].Notify(to, redirect, func() { ended++ })
+	}
+	if ended > 0 {
+		t.Fatal("it did not wait")
+	}
+	c.run(3 * tick)
+	if ended != 2 || len(target.noted) != 2 || !slices.Equal(other.noted, []topology.Redirect{redirect}) || target.drains+len(target.advanced) > 0 {
+		t.Errorf("%d have ended, and left %+v and %+v", ended, target, other)
 	}
 }
 

@@ -20,6 +20,8 @@ type Clients interface {
 	HasWatchers() bool
 	// Advance puts a redirect in a state, if it is this node's and may take that.
 	Advance(topology.Redirect)
+	// Note takes a copy of another node's redirect.
+	Note(topology.Redirect)
 	// Drain blocks until the requests that had arrived for other nodes' slots have ended.
 	Drain() topology.Drained
 }

@@ -33,6 +33,7 @@ const testTimeout = 30 * time.Second
 // A fakeBackend runs calls for real on one store, when its test lets it.
 type fakeBackend struct {
 	barriers    atomic.Pointer[chan barrier] // unless nil, takes what AwaitDrains is given
+	heir        atomic.Pointer[Server]       // unless nil, is notified
 	layout      atomic.Pointer[topology.Layout]
 	holdsCounts bool
 
@@ -175,6 +176,13 @@ func (b *fakeBackend) AwaitDrains(requests []topology.Redirect, done func(topolo
 	} else {
 		done(topology.Drained{})
 	}
+}
+
+func (b *fakeBackend) Notify(_ topology.NodeID, r topology.Redirect, done func()) {
+	if heir := b.heir.Load(); heir != nil {
+		heir.Note(r)
+	}
+	done()
 }
 
 func (*fakeBackend) Watches() *watches.Ledger { return watches.NewLedger(0) }

@@ -126,6 +126,8 @@ type move struct {
 	at    time.Duration
 	// id is that of its entry in the ledger, if it has one.
 	id uint64
+	// toldPassed says that the other nodes know that entry to have been passed.
+	toldPassed bool
 }
 
 func (c *conn) shardLayout(slot topology.Slot) (*topology.Layout, *topology.ShardLayout) {
@@ -138,7 +140,7 @@ func (c *conn) shardLayout(slot topology.Slot) (*topology.Layout, *topology.Shar
 func (c *conn) belongsHere(slot topology.Slot) bool {
 	_, shard := c.shardLayout(slot)
 	return shard.PrimaryOf(slot).Node == c.server.options.Self.ID && !c.awaitsOthers(slot, shard) && c.now >= c.routing.strictUntil &&
-		!c.routing.skipped.Has(c.routing.begunBytes)
+		!c.routing.skipped.Has(c.routing.begunBytes) && (!c.server.turns.redirects.HasCopy(slot) || !c.has(library.SendsUnawaited))
 }
 
 func (c *conn) isPrimary(slot topology.Slot) bool {
@@ -334,13 +336,14 @@ func (c *conn) redirectAgain(slot topology.Slot) error {
 	return earlier.reply // the lead has just moved again, so the other node redirects nothing yet
 }
 
-func (c *conn) moveOf(slot topology.Slot) (move, bool) {
-	for _, m := range c.routing.moves {
-		if m.slot == slot {
+// moveOf returns a slot's move or nil, and whether that is recent.
+func (c *conn) moveOf(slot topology.Slot) (*move, bool) {
+	for i := range c.routing.moves {
+		if m := &c.routing.moves[i]; m.slot == slot {
 			return m, c.now-m.at < redirect.Memory
 		}
 	}
-	return move{}, false
+	return nil, false
 }
 
 // redirectIfAlone is for a request outside any transaction. Amid others for its partition, a client might not send it
@@ -368,9 +371,15 @@ func (c *conn) redirectIfAlone(slot topology.Slot, name []byte, words [][]byte, 
 		r.tryAt += 3 * c.server.limits.redirectInterval // as the wait has held up its other requests in vain
 		return nil
 	}
-	err := c.redirect(slot)
-	if err != nil && unawaited {
-		r.moves[len(r.moves)-1].id = c.server.turns.redirects.Add(slot, words, c.now)
+	to, ok := c.elsewhere(slot)
+	if !ok {
+		return nil
+	}
+	err := c.redirectTo(slot, to)
+	if unawaited {
+		entry := c.server.turns.redirects.Add(slot, words, c.now)
+		r.moves[len(r.moves)-1].id = entry.ID
+		c.notify(to.Node, entry, c.server.limits.passingTime) // if that fails, only a client that is new there is recognized
 	}
 	return err
 }

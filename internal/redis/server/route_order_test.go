@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
-	"github.com/homestead-db/homestead/internal/lab/knownbug"
 	"github.com/homestead-db/homestead/internal/redis/library"
 )
 
@@ -41,7 +40,9 @@ func startPrimaries(t *testing.T, patience time.Duration) (old, next routedRig) 
 	layout := *old.backend.Layout()
 	layout.Shards = slices.Clone(layout.Shards)
 	layout.Shards[1] = topology.ShardLayout{Leader: portOf(3, 0), Primary: portOf(3, 10), Phase: topology.Settled, Turned: layout.Serial}
-	return old, openClusterPort(t, startRig(t, func(o *Options, _ *limits) { o.Backend = heir{old.backend, old.rig, &layout} }))
+	next = openClusterPort(t, startRig(t, func(o *Options, _ *limits) { o.Backend = heir{old.backend, old.rig, &layout} }))
+	old.backend.heir.Store(next.Server)
+	return old, next
 }
 
 func TestARedirectedRequestKeepsItsPlace(t *testing.T) {
@@ -171,17 +172,24 @@ func TestAHoldCountsAgainstTheRequest(t *testing.T) {
 }
 
 func TestAPassedRedirectIsRefusedAfterItsNodeHasStopped(t *testing.T) {
-	old, next := startPrimaries(t, 0)
-	old.dialNamed("node-redis").play("SET c first -> " + movedC + "\nSET c second -> OK")
-	for _, r := range old.Drain().Redirects { // which end with the process
-		old.Advance(topology.Redirect{ID: r.ID, State: topology.Answered})
-	}
-	p := next.dialNamed("node-redis")
-	p.send("SET c first")
-	reply := p.receive().String()
-	knownbug.Expect(t, "a-passed-redirect-was-forgotten", func(t testing.TB) {
-		if reply == "OK" {
-			t.Error("it ran behind the later write")
+	for _, at := range []string{"old", "next"} {
+		old, next := startPrimaries(t, 0)
+		peers := map[string]*peer{"old": old.dialNamed("node-redis"), "next": next.dialNamed("node-redis")}
+		peers["old"].play("SET c first -> " + movedC)
+		peers[at].play("SET c second -> OK")
+		for _, r := range old.Drain().Redirects { // which end with the process
+			old.Advance(topology.Redirect{ID: r.ID, State: topology.Answered})
 		}
-	})
+		peers["next"].play("SET c first -> -TRYAGAIN: …redirected…\nGET c -> \"second\"\nSET c first -> OK")
+	}
+}
+
+// If it ran unnoticed, its entry would be passed later, and have another client's equal request refused.
+func TestARedirectedRequestIsKnownOnAConnectionThatHasLongUsedTheNewPrimary(t *testing.T) {
+	old, next := startPrimaries(t, 0)
+	after := next.dialNamed("Lettuce")
+	after.play("GET c -> nil")
+	old.dialNamed("Lettuce").play("GET c -> " + movedC)
+	after.play("GET c -> nil")
+	next.dialNamed("Lettuce").play("SET c 1 -> OK\nGET c -> \"1\"")
 }

@@ -77,10 +77,15 @@ func (c *conn) releaseSlot() {
 func (c *conn) followRedirect(slot topology.Slot) error {
 	r, l := c.routing, &c.server.limits
 	m, _ := c.moveOf(slot)
-	free := func() bool {
-		return !redirect.KeepsPlace(c.server.turns.redirects.Advance(m.id, topology.Passed, c.now))
+	if m == nil || m.id == 0 {
+		return nil
 	}
-	if m.id != 0 && !free() {
+	var entry topology.Redirect
+	free := func() bool {
+		entry = c.server.turns.redirects.Advance(m.id, topology.Passed, c.now)
+		return !redirect.KeepsPlace(entry)
+	}
+	if !free() {
 		r.heldBy = m.id
 		c.awaitAtMost(r.deadline-c.now, free)
 		r.heldBy, r.tryAt = 0, c.now+l.redirectInterval // as the client has turned, and a redirect would be passed
@@ -88,7 +93,23 @@ func (c *conn) followRedirect(slot topology.Slot) error {
 			return errQueued
 		}
 	}
+	if entry.State == topology.Passed && !m.toldPassed {
+		if m.toldPassed = c.notify(0, entry, r.deadline-c.now); !m.toldPassed {
+			return errQueued
+		}
+	}
 	return nil
+}
+
+// notify has a node take a copy of a redirect, or all if that is zero, and reports whether they did so in time.
+func (c *conn) notify(node topology.NodeID, entry topology.Redirect, limit time.Duration) bool {
+	var told atomic.Bool
+	c.server.options.Backend.Notify(node, entry, func() {
+		told.Store(true)
+		c.task.Wake()
+	})
+	c.awaitAtMost(limit, told.Load)
+	return told.Load()
 }
 
 // letOthersPass holds up a client that may just have been turned to this node, until what it sent to others has ended.
@@ -97,6 +118,11 @@ func (c *conn) letOthersPass(slot topology.Slot, words [][]byte) error {
 	const retryInterval = 2 * time.Millisecond
 	layout, shard := c.shardLayout(slot)
 	r, o := c.routing, &c.server.options
+	if r.resent == 0 && c.has(library.SendsUnawaited) {
+		if r.resent = c.server.turns.redirects.FindPassed(slot, words); r.resent != 0 {
+			return errPassed
+		}
+	}
 	// A leader may be the last to hear that it has become the primary.
 	primary := shard.PrimaryOf(slot).Node == o.Self.ID
 	early := !primary && shard.Leader.Node == o.Self.ID && c.has(library.SendsUnawaited)
@@ -186,6 +212,11 @@ func (c *conn) awaitReport(report *drainReport) (came bool) {
 	r.atBarrier, r.undrained = false, report
 	if drained := report.Load(); drained != nil {
 		r.drained, r.undrained = *drained, nil
+		for _, e := range drained.Redirects {
+			if e.State == topology.Passed {
+				c.server.Note(e)
+			}
+		}
 	}
 	return r.undrained == nil
 }
@@ -207,8 +238,10 @@ func (c *conn) leavePlace() {
 	r := c.routing
 	defer c.countWaits(c.backlog.arrived, c.backlog.excused)
 	c.awaitCalls()
+	answered := topology.Redirect{ID: r.resent, State: topology.Answered}
+	c.server.Advance(answered)
 	r.deadline = max(r.deadline, c.now+c.server.limits.passingTime)
-	c.awaitDrains([]topology.Redirect{{ID: r.resent, State: topology.Answered}})
+	c.awaitDrains([]topology.Redirect{answered})
 	r.resent = 0
 }
 
@@ -219,9 +252,12 @@ func (c *conn) awaitsOthers(slot topology.Slot, shard *topology.ShardLayout) boo
 	}
 	r := c.routing
 	w := r.waited[c.server.options.Cluster.ShardOf(slot)]
-	return w.turn < shard.Turned || w.report != nil || c.now < w.againUntil ||
-		slices.ContainsFunc(r.drained.Redirects, func(e topology.Redirect) bool { return e.Slot == slot })
+	return w.turn < shard.Turned || w.report != nil || c.now < w.againUntil || c.server.turns.redirects.Expects(slot) ||
+		slices.ContainsFunc(r.drained.Redirects, func(e topology.Redirect) bool { return e.Slot == slot && redirect.KeepsPlace(e) })
 }
 
 // Advance implements directory.Clients.
 func (s *Server) Advance(r topology.Redirect) { s.turns.redirects.Advance(r.ID, r.State, poll.Now()) }
+
+// Note implements directory.Clients.
+func (s *Server) Note(r topology.Redirect) { s.turns.redirects.Note(r, poll.Now()) }

@@ -64,6 +64,8 @@ type Backend interface {
 	// AwaitDrains has the region's other nodes advance some of their redirects, and calls done, on any goroutine, once
 	// they have drained. It does not block.
 	AwaitDrains(requests []topology.Redirect, done func(topology.Drained))
+	// Notify tells a node of a redirect, or all the region's others if that is zero, and then calls done likewise.
+	Notify(node topology.NodeID, r topology.Redirect, done func())
 	// Watches returns the process's ledger. It is called once, and may block.
 	Watches() *watches.Ledger
 	// AskOfWatches shares that with the region's other nodes, and may call done on any goroutine. It does not block.
