@@ -16,6 +16,9 @@ import (
 //
 // Meanwhile a connection that is between two pipelines is held: its next write waits. If the rest have not got that far
 // by the end of a round, the write runs after all, and its connection is held again after it.
+//
+// Standalone loaders may never all get that far at once. So if maps name only cluster ports, the client port's
+// connections are left to part one by one after a while.
 
 const (
 	// roundTime lets a connection that has just been sent a request prove to be silent.
@@ -58,15 +61,19 @@ func (s *Server) closeTogether(ctx context.Context, began time.Duration) {
 // holdTogether returns once all those connections may be closed.
 func (s *Server) holdTogether(ctx context.Context, began time.Duration) {
 	s.settlingSince = poll.Now()
-	for s.settling.Store(true); ctx.Err() == nil; time.Sleep(pollInterval) {
-		all := true
-		for _, c := range s.connections() {
-			all = c.pollHolding(began, poll.Now()) && all
-		}
-		if all {
-			return
-		}
+	for s.settling.Store(true); ctx.Err() == nil && !s.pollAllHolding(began); {
+		time.Sleep(pollInterval)
 	}
+}
+
+func (s *Server) pollAllHolding(began time.Duration) (all bool) {
+	if all = true; poll.Now()-s.settlingSince >= library.StuckTime && !s.greetedUnrouted.Load() {
+		s.anyKeyPortParts.Store(true)
+	}
+	for _, c := range s.connections() {
+		all = c.pollHolding(began, poll.Now()) && all
+	}
+	return all
 }
 
 // pollHolding is pollParting, but holds the connection in place of closing it. It reports whether that need not be waited for.
@@ -74,7 +81,7 @@ func (c *conn) pollHolding(began, now time.Duration) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	p := &c.parting
-	if c.closed || !c.has(library.ClosesTogether) {
+	if c.closed || !c.closesTogether() {
 		// It may have yet to give its name, or have dropped it with RESET.
 		c.hold()
 		p.held = !c.wrote.Load() && c.tx == nil
@@ -105,10 +112,21 @@ func (c *conn) hold() {
 
 func (c *conn) release() { c.parting.held, c.parting.stage = false, library.Withholding }
 
-func (c *conn) held() bool { return c.parting.held && c.has(library.ClosesTogether) }
+func (c *conn) closesTogether() bool {
+	return c.has(library.ClosesTogether) && (c.routing != nil || !c.server.anyKeyPortParts.Load())
+}
+
+// noteLibrary follows a greeting.
+func (c *conn) noteLibrary() {
+	if c.has(library.ClosesTogether) && !c.server.options.Backend.Layout().Direct {
+		c.server.greetedUnrouted.Store(true)
+	}
+}
+
+func (c *conn) held() bool { return c.parting.held && c.closesTogether() }
 
 // settles reports whether a stop is waiting for the connection to have nothing under way.
-func (c *conn) settles() bool { return c.server.settling.Load() && c.has(library.ClosesTogether) }
+func (c *conn) settles() bool { return c.server.settling.Load() && c.closesTogether() }
 
 // awaitRelease precedes a held connection's request, and reports whether that may run.
 func (c *conn) awaitRelease(args [][]byte) bool {

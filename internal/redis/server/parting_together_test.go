@@ -6,6 +6,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/redis/library"
 	"github.com/homestead-db/homestead/internal/sys/poll"
 )
 
@@ -117,4 +119,18 @@ func TestAStopLeavesALoaderOfRedisPyOneRequestToSendAgain(t *testing.T) {
 	loader.play("INCR b -> -" + string(errPutOff))
 	busy.play("GET b -> \"499\"\nUNWATCH -> OK")
 	must(t, errors.Join(busy.Close(), loader.Close(), <-stopped))
+}
+
+func TestAStopDoesNotWaitForAllStandaloneLoadersAtOnce(t *testing.T) {
+	for _, direct := range []bool{true, false} {
+		r := startRoutedRig(t, nil)
+		r.backend.setLayout(direct, func(topology.Shard) topology.NodeID { return 3 })
+		r.anyKey.dialNamed("redis-py").play("WATCH b -> OK")
+		if r.settlingSince = poll.Now(); r.pollAllHolding(poll.Now()) {
+			t.Error("it does not wait at first")
+		}
+		if r.settlingSince -= library.StuckTime; r.pollAllHolding(poll.Now()) != direct {
+			t.Errorf("with cluster ports: %t, it waits: %t", direct, direct)
+		}
+	}
 }

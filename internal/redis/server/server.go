@@ -156,6 +156,9 @@ type Server struct {
 	// settling is set once a stop has begun to hold connections, at settlingSince: see parting_together.go.
 	settling      atomic.Bool
 	settlingSince time.Duration
+	// greetedUnrouted says that a cluster client of redis-py may be on the client port, as it came while maps named that.
+	// Otherwise a stop that takes long sets anyKeyPortParts.
+	greetedUnrouted, anyKeyPortParts atomic.Bool
 	// putOff has the digests of some requests: see parting_loads.go.
 	putOff sync.Map
 
