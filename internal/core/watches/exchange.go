@@ -36,6 +36,13 @@ type List struct {
 	Entries     []Entry
 }
 
+// Code implements wire.Value.
+func (m *List) Code(c *wire.Codec) {
+	wire.Fixed(c, &m.Run)
+	wire.Int(c, &m.Serial)
+	wire.Slice(c, &m.Entries, MaxOpen, (*Entry).Code)
+}
+
 // A Question brings its sender's list to another node of the region.
 type Question struct {
 	List
@@ -46,13 +53,14 @@ type Question struct {
 	Last bool
 	// Gateway says that the sender is one, and so is never asked.
 	Gateway bool
+	// Heir asks for the Legacy. The sender's own comes with its Last.
+	Heir   bool
+	Legacy Legacy
 }
 
 // Code implements wire.Value.
 func (m *Question) Code(c *wire.Codec) {
-	wire.Fixed(c, &m.Run)
-	wire.Int(c, &m.Serial)
-	wire.Slice(c, &m.Entries, MaxOpen, (*Entry).Code)
+	m.List.Code(c)
 	c.Bool(&m.Survey)
 	c.Bool(&m.Last)
 	c.Bool(&m.Gateway)
@@ -60,6 +68,8 @@ func (m *Question) Code(c *wire.Codec) {
 		claim.Code(c)
 		c.Bool(&claim.Opening)
 	})
+	c.Bool(&m.Heir)
+	m.Legacy.Code(c)
 }
 
 // An Answer is for the Question with some run and serial.
@@ -71,6 +81,7 @@ type Answer struct {
 	Met, Doubted []uint64
 	// Restarted is as in a Report, for this node alone.
 	Restarted time.Duration
+	Legacy    Legacy
 }
 
 // Code implements wire.Value.
@@ -82,6 +93,7 @@ func (m *Answer) Code(c *wire.Codec) {
 	wire.Ints(c, &m.Met, MaxOpen)
 	wire.Ints(c, &m.Doubted, MaxOpen)
 	wire.Int(c, &m.Restarted)
+	m.Legacy.Code(c)
 }
 
 // A Request is for the other nodes to be told of each WATCH that is open here. It may also ask about a transaction.
@@ -163,6 +175,8 @@ type Exchange struct {
 	silent  []topology.NodeID
 	sweepAt time.Duration
 	left    bool
+	// inherited says that a round has brought the other nodes' legacies.
+	inherited bool
 	// gateways has when each last asked. A gateway told its own list at toldAt, and looks for news of it at retellAt.
 	gateways         map[topology.NodeID]time.Duration
 	toldAt, retellAt time.Duration
@@ -211,7 +225,7 @@ func (e *Exchange) Tick() {
 		e.sweepAt = now + sweepInterval
 		e.Ledger.sweep(now)
 		maps.DeleteFunc(e.gateways, func(_ topology.NodeID, at time.Duration) bool { return now-at >= Memory })
-		if e.Forgetful && now-e.StartedAt < RefusalTime {
+		if e.Forgetful && now-e.StartedAt < RefusalTime || e.isHeir() && e.round == nil && len(e.Peers()) > 0 {
 			e.Ask(Request{}, func(Report) {})
 		}
 	}
@@ -225,6 +239,8 @@ func (e *Exchange) Tick() {
 	}
 	e.advance()
 }
+
+func (e *Exchange) isHeir() bool { return !e.Gateway && !e.inherited }
 
 // Receive handles one of this package's messages.
 func (e *Exchange) Receive(from topology.NodeID, message wire.Value) {
@@ -240,6 +256,7 @@ func (e *Exchange) Receive(from topology.NodeID, message wire.Value) {
 			e.gateways[from] = now
 		} else if l.hear(from, m.List); m.Last {
 			e.silent = append(e.silent, from)
+			l.inherit(m.Legacy, now)
 		}
 		if !e.left {
 			e.Env.Send(from, e.answer(m, true))
@@ -248,6 +265,7 @@ func (e *Exchange) Receive(from topology.NodeID, message wire.Value) {
 		e.Forgetful = e.Forgetful && (m.Restarted != 0 || m.AskersRun != l.run)
 		if r := e.round; r != nil && m.AskersRun == l.run && m.Serial == r.question.Serial {
 			l.loseUnless(from, m.Run)
+			l.inherit(m.Legacy, now)
 			r.awaited, r.restarts = slices.DeleteFunc(r.awaited, isSender), append(r.restarts, m.Restarted)
 			r.take(m)
 			e.advance()
@@ -264,7 +282,9 @@ func (e *Exchange) answer(q *Question, fromAfar bool) *Answer {
 	if q.Survey {
 		a.Suspects = l.suspects(now)
 	}
-	a.Met, a.Doubted = l.judge(q.Claims, fromAfar, now)
+	if a.Met, a.Doubted = l.judge(q.Claims, fromAfar, now); q.Heir {
+		a.Legacy = l.legacy(now)
+	}
 	return a
 }
 
@@ -293,9 +313,12 @@ func (e *Exchange) advance() {
 func (e *Exchange) begin() {
 	n := min(len(e.waiting), MaxOpen)
 	r := &round{waiters: e.waiting[:n:n], awaited: e.Peers()}
-	r.question = r.ask(Question{List: e.Ledger.list(e.Env.Now()), Last: e.left, Gateway: e.Gateway})
+	r.question = r.ask(Question{List: e.Ledger.list(e.Env.Now()), Last: e.left, Gateway: e.Gateway, Heir: e.isHeir()})
 	e.round, e.waiting = r, slices.Clone(e.waiting[n:])
 	if e.toldAt = e.Env.Now(); e.left {
+		if !e.Gateway {
+			r.question.Legacy = e.Ledger.legacy(e.toldAt)
+		}
 		for _, id := range slices.Sorted(maps.Keys(e.gateways)) {
 			e.Env.Send(id, &Question{List: List{Run: r.question.Run, Serial: r.question.Serial}, Last: true})
 		}
@@ -319,6 +342,7 @@ func (e *Exchange) end() {
 		e.Ledger.loseUnless(id, 0)
 	}
 	alone := r.alone()
+	e.inherited = e.inherited || len(r.restarts) > 0
 	own := e.answer(r.ask(Question{}), false) // with the ages of this moment
 	if r.take(own); !e.Gateway {
 		r.restarts = append(r.restarts, own.Restarted)

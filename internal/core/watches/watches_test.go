@@ -305,3 +305,30 @@ func TestARollingRestartIsNoWholeOne(t *testing.T) {
 		t.Error("first transactions are refused")
 	}
 }
+
+func TestALostWatchOutlastsARollingRestart(t *testing.T) {
+	for name, fate := range fates {
+		for seed := range uint64(20) {
+			r := newRegion(seed)
+			fate(r.nodes[0], r.nodes[0].watch(7, false))
+			r.nodes[1].ask(Request{})
+			r.nodes[2].ask(Request{})
+			r.run(3 * RefusalTime)
+			r.nodes[1].Ledger.hearGateway(List{Run: 2, Serial: 1, Entries: []Entry{{ID: 1, Key: 8}}}, r.now) // which then dies
+			for id, n := range r.nodes {
+				if !n.still {
+					n.ask(Request{Last: true})
+				}
+				r.start(topology.NodeID(id))
+				r.run(2 * time.Second)
+			}
+			n := r.nodes[seed%3]
+			if !n.refuses(7) || n.refuses(7) {
+				t.Fatalf("%s, seed %d: it does not have just its next transaction refused", name, seed)
+			}
+			if !n.ask(Request{Claim: 8, Opening: true, Age: n.since(n.now)}).Met {
+				t.Fatalf("%s, seed %d: the gateway's is forgotten", name, seed)
+			}
+		}
+	}
+}
