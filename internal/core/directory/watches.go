@@ -21,6 +21,7 @@ func (d *Directory) Watches() *watches.Exchange {
 func (d *Directory) openWatches() {
 	d.watches = watches.Exchange{
 		Env: d.Env, Peers: d.watchingPeers, Up: d.up, Gateway: d.Gateway, Forgetful: d.local().Watched, StartedAt: d.Env.Now(),
+		Unwatched: func() bool { return d.Gateway && d.gossip.caughtUp && !d.local().Watched }, // as other regions would have told it
 	}
 }
 

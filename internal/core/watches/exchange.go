@@ -118,6 +118,8 @@ type Report struct {
 	Met      bool
 	// Alone says that there are nodes to ask, and none has answered.
 	Alone bool
+	// Unwatched says that the region is known never to have had a WATCH.
+	Unwatched bool
 	// Restarted, unless zero, is how long ago the first came back of nodes that had all forgotten their WATCHes.
 	Restarted time.Duration
 }
@@ -164,6 +166,8 @@ type Exchange struct {
 	// has met one that is not, as the region has then never been without a node.
 	Forgetful bool
 	StartedAt time.Duration
+	// Unwatched, unless nil, is for a Report.
+	Unwatched func() bool
 
 	// doubted will be waiting again at doubtAt.
 	doubted []waiter
@@ -342,7 +346,9 @@ func (e *Exchange) end() {
 		e.Ledger.loseUnless(id, 0)
 	}
 	alone := r.alone()
-	e.inherited = e.inherited || len(r.restarts) > 0
+	if e.inherited = e.inherited || len(r.restarts) > 0; alone {
+		e.toldAt -= Memory // so that a gateway goes on telling of every open WATCH
+	}
 	own := e.answer(r.ask(Question{}), false) // with the ages of this moment
 	if r.take(own); !e.Gateway {
 		r.restarts = append(r.restarts, own.Restarted)
@@ -350,7 +356,7 @@ func (e *Exchange) end() {
 	slices.Sort(r.suspects)
 	slices.Sort(r.met)
 	slices.Sort(r.doubted)
-	report := Report{Suspects: r.suspects, Alone: alone}
+	report := Report{Suspects: r.suspects, Alone: alone, Unwatched: e.Unwatched != nil && e.Unwatched()}
 	if len(r.restarts) > 0 && !slices.Contains(r.restarts, 0) {
 		report.Restarted = slices.Max(r.restarts)
 	}

@@ -332,3 +332,16 @@ func TestALostWatchOutlastsARollingRestart(t *testing.T) {
 		}
 	}
 }
+
+func TestAGatewayTellsOfAWatchOnceItsCutHasHealed(t *testing.T) {
+	r := newRegion(1)
+	gateway := r.withGateway()
+	r.nodes[0].still, r.nodes[1].still = true, true
+	gateway.watch(7, false)
+	r.run(3 * time.Second)
+	r.nodes[0].still, r.nodes[1].still = false, false
+	r.run(time.Second)
+	if gateway.still = true; !r.nodes[0].ask(Request{Claim: 7, Age: r.since(r.now), Opening: true}).Met {
+		t.Error("its transaction runs at a node")
+	}
+}

@@ -2,6 +2,7 @@ package server
 
 import (
 	"encoding/binary"
+	"errors"
 	"strings"
 
 	"github.com/homestead-db/homestead/internal/base/partition"
@@ -172,6 +173,7 @@ func (c *conn) watch(keys [][]byte) error {
 		return c.leaveOut(errNested("watch"))
 	}
 	displaces := !c.abandonsWatchFor(keys) && c.displacesWatch(partition.Of(keys[0]))
+	leftOver := c.abandonsWatchFor(keys) && c.tx.watchedAcross()
 	if displaces || c.abandonsWatchFor(keys) {
 		c.tx = nil
 	}
@@ -183,7 +185,9 @@ func (c *conn) watch(keys [][]byte) error {
 		return errClosing
 	}
 	tx := c.tx
-	tx.doubted = tx.doubted || displaces
+	if tx.doubted = tx.doubted || displaces; leftOver {
+		tx.obstacle = errLeftOver
+	}
 	var err error = errCrossSlot
 	if tx.join(keys) {
 		err = c.reserve(keys)
@@ -202,12 +206,17 @@ func (c *conn) watch(keys [][]byte) error {
 	return nil
 }
 
-// abandonsWatchFor reports whether every WATCH so far has failed or gone astray, and the client has
-// gone on to another partition. Pools reuse such a connection without UNWATCH.
+// abandonsWatchFor reports whether every WATCH so far has failed, gone astray or been followed by one in another partition,
+// and the client has gone on to another still. Pools reuse such a connection without UNWATCH.
 func (c *conn) abandonsWatchFor(keys [][]byte) bool {
 	tx := c.tx
 	return tx != nil && tx.partition != nil && tx.capturing == 0 && !partition.Has(tx.partition, keys) &&
-		(len(tx.watches) == 0 || c.watchWentAstray())
+		(len(tx.watches) == 0 || c.watchWentAstray() || tx.watchedAcross())
+}
+
+// watchedAcross reports whether a WATCH has followed one that holds in another partition, so that EXEC must fail.
+func (tx *transaction) watchedAcross() bool {
+	return errors.Is(tx.obstacle, errLeftOver) || len(tx.watches) > 0 && errors.Is(tx.obstacle, errCrossSlot)
 }
 
 func (tx *transaction) captured(out []byte, keys [][]byte, result *call.Result) []byte {

@@ -90,7 +90,7 @@ func (c *conn) announceWatch(keys [][]byte) error {
 	switch {
 	case err != nil:
 		return err
-	case report.Alone && c.server.options.Self.ID != 0: // a gateway's client has no other door
+	case report.Alone && (c.server.options.Self.ID != 0 || report.Unwatched): // a gateway's client has no other door, but no node would note the first
 		return errUnconfirmed
 	case report.Met:
 		c.tx.obstacle = errHalfParted
@@ -103,7 +103,7 @@ func (c *conn) announceWatch(keys [][]byte) error {
 // unvouched returns the error for a connection's first transaction, if nobody who answered would know of an earlier WATCH.
 func (c *conn) unvouched(report *watches.Report) error {
 	switch {
-	case report.Alone:
+	case report.Alone && !report.Unwatched:
 		return errUnconfirmed
 	case report.Forgot(c.openFor()):
 		return errForgotten

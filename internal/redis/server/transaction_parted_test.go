@@ -265,3 +265,21 @@ func TestANewClientsTransactionRunsBesideASilentWatch(t *testing.T) {
 		}
 	})
 }
+
+func TestALoneGatewayRunsFirstTransactionsIfItsRegionHasNeverHadAWatch(t *testing.T) {
+	node := startWatchRegion(t)[0]
+	n := node.options.Backend.(*watchNode)
+	n.region.mu.Lock()
+	n.region.cut, n.exchange.Unwatched = true, func() bool { return true }
+	n.region.mu.Unlock()
+	node.anyKey.dialNamed("ioredis").play(setBRuns + "WATCH b -> -TRYAGAIN: …not answered…")
+}
+
+// rueidis gives a dedicated connection back to its pool as it is.
+func TestAWatchThatWasLeftInAPoolStrandsNobody(t *testing.T) {
+	r := startRoutedRig(t, nil)
+	for _, port := range []*rig{r.rig, r.anyKey} {
+		port.dialNamed("rueidis").play("WATCH a -> OK\nWATCH b -> -CROSSSLOT…\nWATCH c -> OK\nWATCH b -> OK\n" +
+			setB + " -> -TRYAGAIN: …another slot…\nWATCH b -> OK\n" + setBRuns)
+	}
+}
