@@ -210,12 +210,3 @@ func Awaited(redirects []topology.Redirect, slot topology.Slot) (requests []topo
 	}
 	return requests
 }
-
-// Queued stands for a slot's requests that have yet to run at the old primary, as their connection waits at a barrier.
-// Later ones wait for those as for a redirect that has arrived. It is in no ledger, and has no id.
-func Queued(slot topology.Slot) topology.Redirect {
-	return topology.Redirect{Slot: slot, State: topology.Arrived}
-}
-
-// IsQueued reports whether a redirect only stands for queued requests.
-func IsQueued(r topology.Redirect) bool { return r.ID == 0 }

@@ -82,6 +82,8 @@ type routing struct {
 	agedBytes int
 	agedAt    uint64
 	drained   topology.Drained
+	// queued has its waits for other nodes' backlogs.
+	queued map[topology.Slot]*redirect.Wait
 	// undrained is that wait's report, if it had not come by the deadline of the request in hand.
 	undrained *drainReport
 	deadline  time.Duration
@@ -107,6 +109,7 @@ type routing struct {
 	// Drains have covered the input up to drainedBytes.
 	drainedBytes uint64
 	skipped      redirect.Skipped
+	epochs       redirect.Epochs
 
 	tryAt time.Duration
 	// overlaps says that it has sent a request while an earlier one for that slot was under way.

@@ -124,15 +124,16 @@ func (d *drain) followInput(lasted time.Duration, giveUp bool) bool {
 // search notes the other nodes' slots among the requests that have yet to run. It returns how far it could read.
 func (d *drain) search() (bytes uint64) {
 	r, seen := d.routing, make(map[topology.Slot]bool)
+	input, _ := d.inputBehind()
+	epoch := r.epochs.Of(r.begunBytes, r.ranBytes+uint64(len(input)))
 	note := func(slot topology.Slot) {
 		if !seen[slot] && !d.isPrimary(slot) {
-			seen[slot], d.heldBy = true, append(d.heldBy, redirect.Queued(slot))
+			seen[slot], d.heldBy = true, append(d.heldBy, redirect.Queued(slot, epoch))
 		}
 	}
 	if !d.leads(r.slot) {
 		note(r.slot)
 	}
-	input, _ := d.inputBehind()
 	var words, keys [][]byte
 	for size := 0; ; bytes += uint64(size) {
 		if words, size = resp.AppendWords(words[:0], input[bytes:], d.parser.Limits); size == 0 {

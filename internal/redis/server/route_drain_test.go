@@ -31,9 +31,13 @@ func (r routedRig) sendToBarrier(p *peer, requests ...string) barrier {
 	return <-barriers
 }
 
+func queuesOnly(report []topology.Redirect, slot topology.Slot) bool {
+	return len(report) == 1 && report[0] == redirect.Queued(slot, report[0].Digest)
+}
+
 func (r routedRig) expectQueued(t *testing.T, slot topology.Slot) {
 	t.Helper()
-	if got := r.Drain().Redirects; len(got) != 1 || got[0] != redirect.Queued(slot) {
+	if got := r.Drain().Redirects; !queuesOnly(got, slot) {
 		t.Errorf("a drain reports %v, and so would let slot %d be passed", got, slot)
 	}
 }
@@ -160,7 +164,7 @@ func testBacklog(t *testing.T, atOnce int) {
 	}
 	defer p.expect("1", "…", "1")
 	defer r.backend.answer(first)
-	if got := r.awaitDrain(t).Redirects; len(got) != 1 || got[0] != redirect.Queued(slotC) {
+	if got := r.awaitDrain(t).Redirects; !queuesOnly(got, slotC) {
 		t.Errorf("the drain reports %v", got)
 	}
 }

@@ -115,7 +115,6 @@ func (c *conn) notify(node topology.NodeID, entry topology.Redirect, limit time.
 // letOthersPass holds up a client that may just have been turned to this node, until what it sent to others has ended.
 // It returns the error for a redirected request that has lost its place.
 func (c *conn) letOthersPass(slot topology.Slot, words [][]byte) error {
-	const retryInterval = 2 * time.Millisecond
 	layout, shard := c.shardLayout(slot)
 	r, o := c.routing, &c.server.options
 	if r.resent == 0 && c.has(library.SendsUnawaited) {
@@ -131,7 +130,7 @@ func (c *conn) letOthersPass(slot topology.Slot, words [][]byte) error {
 	}
 	id := o.Cluster.ShardOf(slot)
 	if r.waited == nil {
-		r.waited = make(map[topology.Shard]turnWait)
+		r.waited, r.queued = make(map[topology.Shard]turnWait), make(map[topology.Slot]*redirect.Wait)
 	}
 	switch w := r.waited[id]; {
 	case !layout.Direct:
@@ -147,29 +146,8 @@ func (c *conn) letOthersPass(slot topology.Slot, words [][]byte) error {
 			r.waited[id] = turnWait{turn: shard.Turned, report: r.undrained}
 		}
 	}
-	for began := c.now; ; {
-		if r.undrained != nil {
-			return errUndrained
-		}
-		if id, found := redirect.Find(r.drained.Redirects, slot, words); found {
-			return c.takePlace(id)
-		}
-		awaited := redirect.Awaited(r.drained.Redirects, slot)
-		if awaited == nil {
-			break
-		}
-		until := r.deadline
-		if slices.ContainsFunc(awaited, redirect.IsQueued) { // so it is as if late in a pipeline
-			until = began + c.server.limits.maxDrainTime
-		}
-		if r.deadline = max(r.deadline, until); c.now >= until {
-			return errQueued // as two clients may be waiting for each other
-		}
-		c.awaitAtMost(retryInterval, func() bool { return false })
-		if bytes, at := r.agedBytes, r.agedAt; !c.awaitDrains(awaited) {
-			r.agedBytes, r.agedAt, r.undrained = bytes, at, nil // the last report still serves other slots
-			return errQueued
-		}
+	if err := c.awaitEarlier(slot, words); err != nil || r.resent != 0 {
+		return err
 	}
 	if old := r.waited[id]; primary && (old.turn < shard.Turned || old.report != nil) {
 		w := turnWait{turn: shard.Turned}
@@ -179,6 +157,59 @@ func (c *conn) letOthersPass(slot topology.Slot, words [][]byte) error {
 		r.waited[id] = w
 	}
 	return nil
+}
+
+// awaitEarlier waits for what the latest report has for a slot, unless the request in hand takes a redirected one's place.
+func (c *conn) awaitEarlier(slot topology.Slot, words [][]byte) error {
+	const retryInterval = 2 * time.Millisecond
+	r := c.routing
+	for began, asked := c.now, false; ; asked = true {
+		if r.undrained != nil {
+			return errUndrained
+		}
+		if id, found := redirect.Find(r.drained.Redirects, slot, words); found {
+			delete(r.queued, slot) // as more may have followed it to the old primary
+			return c.takePlace(id)
+		}
+		wait := c.queuedWait(slot, asked)
+		awaited := redirect.Awaited(r.drained.Redirects, slot)
+		if awaited == nil {
+			delete(r.queued, slot)
+			return nil
+		}
+		until := r.deadline
+		if slices.ContainsFunc(awaited, redirect.IsQueued) { // so it is as if late in a pipeline
+			// Two connections may be waiting for each other, each with thousands of requests. So their patience runs out.
+			until = began + c.server.limits.maxDrainTime>>wait.Failures
+		}
+		if r.deadline = max(r.deadline, until); c.now >= until {
+			wait.Failures++
+			return errQueued
+		}
+		c.awaitAtMost(retryInterval, func() bool { return false })
+		if bytes, at := r.agedBytes, r.agedAt; !c.awaitDrains(awaited) {
+			r.agedBytes, r.agedAt, r.undrained = bytes, at, nil // the last report still serves other slots
+			wait.Failures++
+			return errQueued
+		}
+	}
+}
+
+// queuedWait returns a slot's wait, and leaves in the report only what that is for. One is kept from a report that the
+// request in hand has asked for, and in which no redirect hides what is queued behind it.
+func (c *conn) queuedWait(slot topology.Slot, asked bool) *redirect.Wait {
+	r := c.routing
+	_, shard := c.shardLayout(slot)
+	whole := !slices.ContainsFunc(redirect.Awaited(r.drained.Redirects, slot), func(e topology.Redirect) bool { return !redirect.IsQueued(e) })
+	if wait := r.queued[slot]; whole && wait != nil && wait.Turn == shard.Turned {
+		r.drained.Redirects = wait.Earlier(r.drained.Redirects, slot)
+		return wait
+	}
+	wait := redirect.NewWait(r.drained.Redirects, slot, shard.Turned)
+	if delete(r.queued, slot); whole && asked {
+		r.queued[slot] = wait
+	}
+	return wait
 }
 
 // awaitDrains has the other nodes advance some of their redirects and drain, and reports whether they did so in time.
