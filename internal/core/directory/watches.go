@@ -20,7 +20,8 @@ func (d *Directory) Watches() *watches.Exchange {
 // openWatches follows the reading of the saved records.
 func (d *Directory) openWatches() {
 	d.watches = watches.Exchange{
-		Env: d.Env, Peers: d.watchingPeers, Up: d.up, Gateway: d.Gateway, Forgetful: d.local().Watched, StartedAt: d.Env.Now(),
+		Env: d.Env, Peers: d.watchingPeers, Gateway: d.Gateway, Forgetful: d.local().Watched, StartedAt: d.Env.Now(),
+		Up:        func(id topology.NodeID) bool { return d.up(id) && !d.hearsNoNode() },
 		Unwatched: func() bool { return d.Gateway && d.gossip.caughtUp && !d.local().Watched }, // as other regions would have told it
 	}
 }
@@ -33,6 +34,7 @@ func (d *Directory) tickWatches() {
 
 // receiveOfWatches also notes the region's first, as its nodes can forget some from then on.
 func (d *Directory) receiveOfWatches(from topology.NodeID, message wire.Value) {
+	d.gossip.unanswered.Store(0) // so that a gateway waits for the other nodes again
 	d.Watches().Receive(from, message)
 	if q, ok := message.(*watches.Question); ok && len(q.Entries) > 0 && !d.local().Watched && len(d.amendments) == 0 {
 		d.Amend(func(r *Record) error {

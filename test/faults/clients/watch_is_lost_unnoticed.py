@@ -1,7 +1,7 @@
 """A standalone ioredis, on its defaults, does WATCH balance, GET balance, MULTI, SET balance, EXEC. A deposit is confirmed after its GET.
 Then a proxy drops the client's side of the connection, and keeps the node's. So EXEC must be refused.
 --gateway: the client's gateway crashes instead, and is started again. --region: all of its region's nodes do.
---control: nothing happens."""
+--rolling: they restart in turn, each once the cluster is healthy. --control: nothing happens."""
 from lib.real import *
 
 JS = r'''
@@ -26,12 +26,12 @@ const proxy = net.createServer(near => {
 '''
 need_node("ioredis")
 with real(regions=("west", "east")) as c:
-    door, key = "west-2", "balance:{west/1}"
+    door, key = "west-1" if "--rolling" in sys.argv else "west-2", "balance:{west/1}"
     if "--gateway" in sys.argv:
         c.gateways["west"] = [door := "gate"]
         c.init(), c.start(door), c.ready(door)
     victims = [door] if "--gateway" in sys.argv else ["west-1", "west-2", "west-3"] if "--region" in sys.argv else []
-    settings = json.dumps(dict(port=c.port(door), key=key, cut=not victims and "--control" not in sys.argv))
+    settings = json.dumps(dict(port=c.port(door), key=key, cut=not sys.argv[1:]))
     c.writable(door)
     app = subprocess.Popen(["node", "-e", JS, settings], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
     try:
@@ -40,6 +40,8 @@ with real(regions=("west", "east")) as c:
         time.sleep(1)
         if victims:
             c.stop(*victims, sig=signal.SIGKILL), c.start(*victims), c.ready(door), c.writable(door)
+        for node in c.regions["west"] * ("--rolling" in sys.argv):
+            c.stop(node, sig=signal.SIGKILL), c.start(node), c.ready(node), c.healthy(node), time.sleep(2)
         print(app.communicate("go\n", timeout=60)[0], end="")
         need(app.returncode == 0, "the trial is void")
     finally:
