@@ -14,6 +14,20 @@
 
 **What failed.** A model tested the first version, and found three regressions. A gateway did not say that an open `WATCH` had been heard from, so a busy one seemed silent. A stopping node did not tell gateways, which waited a second for it. And a rolling restart counted as a whole one. It also found two late transactions that still ran: one whose gateway was back long before the nodes, and one behind a rival that had used up the doubt. The scripts are `clients/busy_watch_at_a_gateway_seems_silent.py`, `clean_stop_refuses_a_gateways_watches.py`, `rolling_restart_counts_as_a_whole_one.py` and `early_gateway_hides_a_forgotten_watch.py`.
 
-**Left.** A lost `WATCH` whose transaction comes after a whole rolling restart. redis-py going on over an older pooled connection. A client that takes over 15 s to connect after its region's return. A region that also lost its disks, or crashed within a moment of its first `WATCH` ever.
+**A rolling restart** still forgot a lost `WATCH`, as each node started with an empty ledger. A node now leaves its losses and the gateways' lists to the others as it stops, and asks for theirs as it starts. `TestALostWatchOutlastsARollingRestart` and `clients/watch_is_lost_unnoticed.py --rolling` show it.
+
+## What is left, and why
+
+In each case the nodes get the same bytes at the same times as from a program that is right.
+
+| A transaction runs without its `WATCH` if | The program that is right |
+|---|---|
+| Its client repeats the very same `WATCH` | Begins the transaction again, or is any rival for that key. |
+| redis-py goes on over an older connection, and only it knows of the break | Has a second thread, whose transaction needs no `WATCH`. |
+| Its client connects over 15 s after its region's return, or after a rival was refused in its place | Is any new client. Every bound leaves a later one, and with none each new connection would be refused for good. |
+| Every node that knew of it has crashed or lost its disk, before the region's record or a stop had passed that on | Is any client of a region that never had a `WATCH`. So it is before `finish-upgrade`, as older nodes keep no ledger. |
+| redis-py's cluster client has no cluster ports | Is its standalone client. Treating both as ioredis was tried. ATTEMPT1 |
+
+The refusal beside a silent `WATCH` is the other side of the same coin. A new client, and one that has connected again behind a proxy, send the same bytes, and RESP has no message that an idle client answers. So one of them must be treated wrongly, and the new client is told to try again.
 
 **Tests.** `TestATransactionIsRefusedIfOnlyItsClientKnowsOfABrokenConnection`, `TestAFirstTransactionIsRefusedIfTheWholeRegionHasRestarted`, `TestAYoungerConnectionWaitsForAWatchToBeHeardFrom`, the simulation's `TestATransactionIsRefusedWhateverBecameOfItsWatch`, and `clients/watch_is_lost_unnoticed.py`.

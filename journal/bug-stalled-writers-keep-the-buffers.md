@@ -22,3 +22,5 @@ That happens only once the client has taken nothing for 30 s, and only while the
 ## What is left
 
 The reply that is partly sent must stay. So it now takes 128 hung connections, each amid a reply of 1 MiB, or two amid the largest.
+
+RESP has no way to cut a reply short. So the node can only keep the rest, or end the connection. It cannot know whether the client is dead or will read on, and one that reads on and meets the end sends its pipeline again. Keeping the rest on disk was [tried and taken out](no-cause-to-resend.md), as a slow disk then made pipelines run twice. `TestAWriterThatStallsAmidAReplyGivesUpItsMemory` is expected to fail.

@@ -62,9 +62,9 @@ One run each unless stated, on a crowded host.
 ## Costs, and what is left
 
 - Without cluster ports, ioredis 6.2 with `slotsRefreshInterval` is turned at a stop and at the return, as in v0.6.0: 6 of 24 slow transactions ran unguarded, against 3 on Valkey. The map with one node had prevented that, but reordered clients on their defaults. It asks a random node of its map, so no map serves both. The manual has long warned of that option.
-- A connection of ioredis 6.2 that is idle through a stop is not redirected. If it begins a run of writes just as it is closed, the first is passed. `ioredis_writes_as_its_node_closes.py` forces that: the write landed 23 places late, and 22 on Valkey with two primaries. Only a map with a single route avoids it.
-- Without cluster ports, iovalkey still had 3 of 20,456 writes out of order.
+- A connection of ioredis 6.2 that is idle through a stop is not redirected. If it begins a run of writes just as it is closed, the first is passed. `ioredis_writes_as_its_node_closes.py` forces that: the write landed 23 places late, and 22 on Valkey with two primaries. Only a map with a single route avoids it. No stop can: `MOVED` must answer a request, so an idle client cannot be sent away, and a write can cross the close whenever that comes.
+- Without cluster ports, iovalkey still had 3 of 20,456 writes out of order. On the client port it sends the same bytes as its standalone client, which would give a redirect to the application. So a stop can only close its connection, and the library alone then decides what it sends first.
 - node-redis is not redirected amid a run, as it may send the request again behind an equal one. So a stop still fails a steady run of its writes for 5 s.
 - Checking the other traps showed that phpredis 5.3.7 crashes on a `MOVED` to a node that it does not know. It does so on Valkey too, once the primary's replicas are gone. The first three attempts to show that did not crash it. They had checked neither that the slot had moved nor that the map had no replicas. Listing a replica would probably avoid it, but phpredis gives no name, so every nameless client would get that map. It was not tried.
 - A new connection of a Node.js client waits for one barrier for each shard, also in a cluster whose leads have never moved.
-- By reading: an equal request can take a redirected one's place. A request that comes back after 10 s, or to a node that has lost the shard meanwhile, is not recognized. If several of redis-py's threads have lost their `WATCH` and use the same pooled connection in turn, only the first is refused. ioredis 6.2 in cluster mode still gets a map of one node from a gateway of a cluster without cluster ports.
+- By reading: an equal request can take a redirected one's place. A request that nothing has passed is not recognized after 10 s. If several of redis-py's threads have lost their `WATCH` and use the same pooled connection in turn, only the first is refused. ioredis 6.2 in cluster mode still gets a map of one node from a gateway of a cluster without cluster ports.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/homestead-db/homestead/internal/base/budget"
 	"github.com/homestead-db/homestead/internal/core/call"
+	"github.com/homestead-db/homestead/internal/lab/knownbug"
 	"github.com/homestead-db/homestead/internal/redis/admission"
 	"github.com/homestead-db/homestead/internal/redis/library"
 	"github.com/homestead-db/homestead/internal/redis/resp"
@@ -423,6 +424,24 @@ func TestAWriterThatTakesNoRepliesGivesUpTheirMemoryOnceOthersNeedIt(t *testing.
 	if p.play("PING -> PONG"); dropped == 0 {
 		t.Error("no reply was dropped")
 	}
+}
+
+func TestAWriterThatStallsAmidAReplyGivesUpItsMemory(t *testing.T) {
+	const limit, size, count = 64 << 20, 1 << 20, 14
+	r := startPatientRig(t, budget.New(limit), limit)
+	p := r.dial()
+	p.play("SET {k}large " + strings.Repeat("x", size) + " -> OK")
+	must(t, p.Conn.(*net.TCPConn).SetReadBuffer(chunkBytes))
+	p.send("MGET" + strings.Repeat(" {k}large", count))
+	r.awaitConn("the reply waits", func(c *conn) bool { return c.output.waiting() > 4*size && c.work == nil })
+	r.fill(limit - 2*size)
+	r.outwait(func(*conn) {})
+	r.awaitConn("it has given up what it can", func(c *conn) bool { return c.deaf.Load() && !c.output.inTheWay.Load() && c.work == nil })
+	knownbug.Expect(t, "stalled-writers-keep-the-buffers", func(t testing.TB) {
+		if r.budget.Exhausted() {
+			t.Error("other clients have no room")
+		}
+	})
 }
 
 func TestAnOldCallOnASharedConnectionCostsANewOneNothing(t *testing.T) {

@@ -1,0 +1,11 @@
+# A `WATCH` that was left in rueidis's pool had every other user's refused
+
+**Found by** a model, testing clients.
+
+**Cause.** rueidis gives a dedicated connection back without `UNWATCH`. The next user's `WATCH` in another partition got `CROSSSLOT`. Its caller then sent no `EXEC`, so nothing ended the old one.
+
+**Fix.** Once a `WATCH` has been refused for that reason, a further one in another partition replaces it. The next `EXEC` is still refused, and ends it all.
+
+**Why two requests still fail.** A program that watches two users' keys sends the same bytes. It must be told, and its transaction must not run with half its `WATCH`.
+
+**Test.** `TestAWatchThatWasLeftInAPoolStrandsNobody`.
