@@ -100,6 +100,7 @@ func (c *conn) isMet(name []byte, condition [][]byte, otherwise func([]byte, *ca
 		return otherwise(out, result)
 	}})
 	c.await(func() bool { return ended })
+	c.backlog.excuse(c.now) // or a pop that follows would be charged with this read's time
 	return met
 }
 
@@ -125,10 +126,16 @@ func (c *conn) attempt(name []byte, spec *command.Spec, args [][]byte, withhold 
 	return withheld
 }
 
-// dispatchForWait has all the calls that follow the end of a wait share the time of one request.
+// dispatchForWait has all the calls that follow the end of a wait share the time of one request. But a pop that is
+// short of time may take its element and end in UNKNOWN. So it starts at once with a whole deadline, or not at all.
 func (c *conn) dispatchForWait(s shape) {
-	k := &c.work.call
-	if k.Waited = max(c.now-c.waitEnd, 0); k.Waited < c.server.limits.roomTimeout {
+	k, late, limit := &c.work.call, max(c.now-c.waitEnd, 0), c.server.limits.roomTimeout
+	if k.Kind.Changes() {
+		limit /= 10
+	} else {
+		k.Waited = late
+	}
+	if late < limit {
 		c.dispatch(s)
 		return
 	}

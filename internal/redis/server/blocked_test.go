@@ -5,6 +5,7 @@ import (
 	"net"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/redis/command"
@@ -236,5 +237,29 @@ func TestNoCallStartsLongAfterAWaitsTimeout(t *testing.T) {
 		}
 		p.expect("0", c.want)
 		p.play("EXISTS a -> 1")
+	}
+}
+
+// Through another region a write needs nearly all its time. With less, it would take the job and end in UNKNOWN.
+func TestALastPopHasAWholeDeadlineOrDoesNotStart(t *testing.T) {
+	for late, want := range map[time.Duration]string{time.Minute: `["a" "job"]`, 10 * time.Minute: "-TRYAGAIN: the timeout has passed…"} {
+		r := startRig(t, func(_ *Options, l *limits) { l.roomTimeout = time.Hour })
+		p := r.dial()
+		r.backend.hold()
+		p.send("BLPOP a 0.001")
+		first := r.backend.take(t, 1)[0]
+		r.backend.locked(func() { r.backend.run(first) })
+		r.awaitConn("its timeout has passed", func(c *conn) bool {
+			c.waitEnd = c.now - late
+			return true
+		})
+		r.dial().play("RPUSH a job -> 1")
+		first.Done(first)
+		p.expect(want)
+		r.backend.locked(func() {
+			if r.backend.longestWriteWait >= late {
+				t.Errorf("the pop has used %v of its time", r.backend.longestWriteWait)
+			}
+		})
 	}
 }

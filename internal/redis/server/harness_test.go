@@ -32,10 +32,12 @@ const testTimeout = 30 * time.Second
 
 // A fakeBackend runs calls for real on one store, when its test lets it.
 type fakeBackend struct {
-	barriers    atomic.Pointer[chan barrier] // unless nil, takes what AwaitDrains is given
-	heir        atomic.Pointer[Server]       // unless nil, is notified
-	layout      atomic.Pointer[topology.Layout]
-	holdsCounts bool
+	barriers atomic.Pointer[chan barrier] // unless nil, takes what AwaitDrains is given
+	heir     atomic.Pointer[Server]       // unless nil, is notified
+
+	longestWriteWait time.Duration
+	layout           atomic.Pointer[topology.Layout]
+	holdsCounts      bool
 
 	cluster *topology.Cluster
 
@@ -126,6 +128,9 @@ func (b *fakeBackend) Submit(c *call.Call) {
 }
 
 func (b *fakeBackend) run(c *call.Call) {
+	if c.Kind.Changes() {
+		b.longestWriteWait = max(b.longestWriteWait, c.Waited)
+	}
 	b.last = call.Request{Kind: c.Kind, Promoted: c.Promoted, After: c.After, Region: c.Region, Pin: c.Pin, NoMove: c.NoMove}
 	var tx store.Tx
 	var effects []byte
