@@ -26,7 +26,7 @@ In each case the nodes get the same bytes at the same times as from a program th
 | redis-py goes on over an older connection, and only it knows of the break | Has a second thread, whose transaction needs no `WATCH`. |
 | Its client connects over 15 s after its region's return, or after a rival was refused in its place | Is any new client. Every bound leaves a later one, and with none each new connection would be refused for good. |
 | Every node that knew of it has crashed or lost its disk, before the region's record or a stop had passed that on | Is any client of a region that never had a `WATCH`. So it is before `finish-upgrade`, as older nodes keep no ledger. |
-| redis-py's cluster client has no cluster ports | Is its standalone client. Treating both as ioredis was tried. ATTEMPT1 |
+| redis-py's cluster client has no cluster ports | Is its standalone client. Treating both as ioredis was tried. After one standalone worker had hung up amid a `WATCH`, all 20 plain pipelines of another were refused, where none is now. |
 
 The refusal beside a silent `WATCH` is the other side of the same coin. A new client, and one that has connected again behind a proxy, send the same bytes, and RESP has no message that an idle client answers. So one of them must be treated wrongly, and the new client is told to try again.
 
