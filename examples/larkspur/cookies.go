@@ -18,13 +18,14 @@ func tokenCookies(r *http.Request) []*http.Cookie {
 	return slices.DeleteFunc(r.Cookies(), func(c *http.Cookie) bool { return !strings.HasPrefix(c.Name, tokenCookie) })
 }
 
-// resume continues the request's session. If there are several, a strong read catches up with them all.
+// resume continues the request's session. If there are several, a write that changes nothing catches up with
+// them all. A strong read would catch up only on the keys that it read.
 func resume(ctx context.Context, store *client.Client, user string, r *http.Request) (session *client.Session, err error) {
 	session = store.Session("")
 	if cookies := tokenCookies(r); len(cookies) == 1 {
 		session = store.Session(cookies[0].Value)
 	} else if key := "{" + user + "}"; len(cookies) > 1 {
-		_, err = session.ReadStrong(ctx, key, client.Command{"EXISTS", key})
+		_, err = session.Write(ctx, key, client.Command{"EXISTS", key})
 	}
 	return session, err
 }
