@@ -8,6 +8,8 @@ A model found it, testing feeds, with `test/faults/events/bulk_load_outruns_a_fe
 
 **Several feeds.** A model that tested this fix found two faults with four feeds. Delivering a backlog appends a copy for each feed to the same log, which pushed out the rest of it. And writes were then refused for 30 to 60 s, for a backlog that was already lost. So a bulk load's share is divided by the number of feeds, and a log that has lost the backlog holds no write. The second cause is from reading: both changes went in together, and then both scripts passed twice. Two tries at showing either in the simulation failed, as its feeds caught up too soon.
 
+A feed whose [repair](bug-feed-silent-after-an-order.md) was stuck did not count as standing still, so writes were held for as long. It now does: `TestARepairThatIsStuckHoldsUpNoWrite`.
+
 **Cost.** Such a load goes at the feed's speed, and some of its writes get `TRYAGAIN`.
 
 **What is left.** A feed that stands still holds up no write, so a long outage of a stream still ends in a gap. Waiting there would let one stream stop every shard's writes, and the deletions that make room for it on a full disk. Writes that match no feed are never held, so they can still push a backlog out of the log. With several feeds, so can a long flood of writes that are no bulk load, as their share is not divided. Dividing it would refuse small writes on a busy node with many feeds, as a second of its log then fills that share. The last part of `TestAFeedThatHasLostChangesGivesAnError` is expected to fail.

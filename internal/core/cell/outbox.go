@@ -14,6 +14,8 @@ import (
 // Relay returns what carries the replica's sends and changes on.
 func (c *Cell) Relay() *outbox.Relay { return c.relay }
 
+func (m machine) NeedsLog(version uint64) bool { return m.relay.HoldsUp(version) }
+
 // relayed presents a Cell to that.
 type relayed struct{ streamed }
 

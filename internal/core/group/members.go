@@ -158,6 +158,9 @@ func (g *Group) changeMembers(now time.Duration) bool {
 		if !g.mayPromote() || !p.settledFor(0, now) || !p.complete || p.damaged || p.match+settledEntries < g.applied.Index || p.match == 0 {
 			return false
 		}
+		if leaver := g.leaver(now); g.machine.NeedsLog(m.Version) && (leaver == g.self || g.leader.peer(leaver).settledFor(0, now)) {
+			return false // for as long as the member that is to leave can be of use
+		}
 		m.Voters, m.Learner = m.all(), 0
 	case missing >= 0:
 		m.Learner = wanted[missing]

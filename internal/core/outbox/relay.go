@@ -91,11 +91,12 @@ type knowledge struct {
 	dated          bool // the horizon allows for the entries that were applied before
 	catalogs       [topology.MaxRegions]event.Catalog
 	progress       event.Progress
-	// changed has each lane's last entry with something for a feed.
-	changed lane.Vector
+	// changed has each lane's last entry with something for a feed, of those after unheard.
+	changed, unheard lane.Vector
 	// behindSince is when progress last moved, or had nothing to do. This replica steps in after patience.
 	behindSince, patience time.Duration
 	retirements           retirements
+	parting               parting
 }
 
 // New returns a relay, which needs a Reset.
@@ -120,7 +121,8 @@ func dutyLane(cluster *topology.Cluster, shard topology.Shard) lane.ID {
 // Reset says that the replica has data that does not continue from what it had.
 func (r *Relay) Reset() {
 	r.knowledge, r.courier, r.pump, r.repair = new(knowledge), nil, nil, nil
-	r.known = r.replica.Lanes().Applied() == lane.Vector{}
+	r.unheard = r.replica.Lanes().Applied()
+	r.known = r.unheard == lane.Vector{}
 	r.dated = r.known
 }
 
@@ -352,7 +354,7 @@ func (r *Relay) Allowance(bulk bool) (first lane.Source, segments uint32) {
 		feeds = max(feeds, len(r.catalogs[id].Feeds))
 	}
 	switch {
-	case !r.known || !found || start.Covers(r.changed) || r.env.Now()-r.behindSince > stillTime:
+	case !r.known || !found || start.Covers(r.changed) || r.awaitsCatalogs() || r.env.Now()-r.behindSince > stillTime:
 		return 0, 0
 	case bulk: // each feed may append its own copy of the backlog to the same log
 		return first, max(1, r.keptSegments/2/uint32(feeds))

@@ -58,3 +58,32 @@ func TestABacklogThatTheLogHasLostHoldsUpNoWrite(t *testing.T) {
 		t.Error("writes wait for changes that are gone")
 	}
 }
+
+func TestARepairThatIsStuckHoldsUpNoWrite(t *testing.T) {
+	r := relayBehind(t, 1)
+	r.progress.Rollback = r.replica.Lanes().RolledBack() - 1
+	if _, segments := r.Allowance(false); segments != 0 {
+		t.Error("writes wait for feeds that cannot move")
+	}
+}
+
+type setClock struct {
+	Env
+	now time.Duration
+}
+
+func (c *setClock) Now() time.Duration { return c.now }
+
+func TestOnlyFeedsThatMoveHoldUpAChangeOfMembers(t *testing.T) {
+	r, clock := relayBehind(t, 1), new(setClock)
+	r.env = clock
+	for _, step := range []struct {
+		delivered lane.Position
+		held      bool
+	}{{0, true}, {1, true}, {1, true}, {1, false}, {2, true}, {3, false}} {
+		clock.now += gapTime * 2 / 3
+		if r.progress.Cursor[0].Position = step.delivered; r.HoldsUp(1) != step.held {
+			t.Errorf("after %v, with %d of 3 changes delivered, the wait is not %v", clock.now, step.delivered, step.held)
+		}
+	}
+}

@@ -2,9 +2,11 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/call"
 )
 
@@ -29,13 +31,14 @@ func (w *world) createLateFeed() {
 // loadDocs writes so many of 10 kB at once, and returns how many were confirmed.
 func (w *world) loadDocs(n int) (confirmed int) {
 	var calls []*call.Call
+	last := topology.Region(w.regions - 1)
 	for i := range n {
-		key := fmt.Sprintf("doc:{eu-north/%d}", i)
+		key := fmt.Sprintf("doc:{%s/%d}", w.cluster.Regions[last], i)
 		c := callOf(call.Write, key, []string{"SET", key, w.noise(10_000)})
 		c.Bulk = true
 		calls = append(calls, c)
 	}
-	w.callAll(w.gateway(euNorth), calls...)
+	w.callAll(w.gateway(last), calls...)
 	for _, c := range calls {
 		if w.expect(c.Outcome != call.Unknown, "a write got %s", c.Reply); c.Outcome == call.Answered {
 			confirmed++
@@ -87,6 +90,50 @@ func TestAFeedKeepsItsSpeedIfItsRelayLosesItsLog(t *testing.T) {
 		w.expectSeen(loaded)
 		w.expect(w.lateChanges() < confirmed*3/4, "the feed has all but caught up")
 		w.awaitLateChanges(time.Minute, confirmed)
+	})
+}
+
+// replacingLayout has three nodes to spare in each of two regions.
+func replacingLayout() layout {
+	l := slowFeedLayout()
+	l.regions, l.nodesPerRegion = 2, 2*topology.CellSize
+	return l
+}
+
+// placeOn has each region keep to three of its nodes.
+func (w *world) placeOn(first int) {
+	for region := range topology.Region(w.regions) {
+		nodes := w.nodesIn(region)
+		kept := nodes[first : first+topology.CellSize]
+		w.reassign(kept[0], kept, slices.DeleteFunc(slices.Clone(nodes), func(p *process) bool { return slices.Contains(kept, p) }))
+	}
+	w.run(second)
+}
+
+func TestNodesThatAreReplacedTakeNoBacklogWithThem(t *testing.T) {
+	t.Parallel()
+	playOn(t, replacingLayout(), 1, func(w *world) {
+		w.placeOn(0)
+		w.await(recoveryTime, w.unplaced)
+		confirmed := w.outrunFeed(15)
+		w.placeOn(topology.CellSize)
+		w.expect(w.lateChanges() < confirmed/2, "the feed has all but caught up")
+		w.awaitLateChanges(2*time.Minute, confirmed)
+		w.await(recoveryTime, w.unplaced)
+	})
+}
+
+func TestAFeedsBacklogDoesNotHoldUpADeadNodesReplacement(t *testing.T) {
+	t.Parallel()
+	playOn(t, replacingLayout(), 1, func(w *world) {
+		w.placeOn(0)
+		w.await(recoveryTime, w.unplaced)
+		confirmed, nodes := w.outrunFeed(12), w.nodesIn(usEast)
+		defer w.kill(nodes[2])()
+		w.reassign(nodes[0], nodes[3:4], nodes[2:3])
+		w.until("the new voter", func() bool { return slices.Contains(nodes[0].cells()[0].Group().Members().Voters, nodes[3].node.ID) })
+		w.expect(w.lateChanges() < confirmed*3/4, "the move has waited for the feed")
+		w.feedOrder("DROP", "late")
 	})
 }
 
