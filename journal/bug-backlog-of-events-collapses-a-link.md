@@ -10,6 +10,6 @@ The first attempt only spaced the repeats out, and backed off after timeouts. Th
 
 **Cost.** A delivery of over 4 KiB that is lost takes up to 2 s longer. A link on which one takes over half a second is not kept full.
 
-**What is left.** The sixty sends take about 80 s on a crowded host, though they are 12 s of one link, and a fifth of the other writes still fail. For the first 40 s, they share the links with 48 MB of log that the lagging region fetches. A delivery that ran but timed out is sent whole again. Clients' own writes of that size are still repeated. The last part of `TestABacklogOfSendsDrainsOverASlowLink` is expected to fail.
+**What is left.** The sixty sends take about 80 s on a crowded host, though they are 12 s of one link, and a fifth of the other writes still fail. For the first 40 s, they share the links with 48 MB of log that the lagging region fetches. Visitors' writes fail even with `--control`, where only that log crosses, so no pacing of deliveries would save them. A delivery that ran but timed out is sent whole again. Clients' own writes of that size are still repeated. The last part of `TestABacklogOfSendsDrainsOverASlowLink` is expected to fail.
 
 **Tests.** `TestABacklogOfSendsDrainsOverASlowLink` and `TestAFeedsBacklogDrainsOverASlowLink` in `internal/lab/sim`, those in `internal/core/forward/congestion_test.go`, and `events/send_backlog_collapses_a_link.py` and `events/feed_backlog_collapses_a_link.py`.

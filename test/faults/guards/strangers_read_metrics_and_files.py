@@ -14,5 +14,6 @@ with real(shards=1, tls=True, regions=("west", "east")) as c:
     until_answered(lambda: c.conn("west-1")("SET", "address", value), 20, "the trial is void: the write was refused")
     failed, output = c.run("west-1", "backup", "create", "--to", f"file://{c.dir}/backup")
     need(not failed, f"the trial is void: {output}")
-    readable = {"the metrics": "homestead_cells_led" in c.http("west-1", "/metrics"), "a data folder": has_secret(c.data("west-1")), "the backup": has_secret(f"{c.dir}/backup")}
+    verified = subprocess.run([c.binary, "backup", "verify", "--from", f"file://{c.dir}/backup"], capture_output=True).returncode == 0  # which reads all of it
+    readable = {"the metrics": "homestead_cells_led" in c.http("west-1", "/metrics"), "a data folder": has_secret(c.data("west-1")), "the backup": verified}
     need(not any(readable.values()), f"a stranger can read {[name for name in readable if readable[name]]}")
