@@ -33,6 +33,12 @@ Closing the other run's connections would not do, as a node that is cut off may 
 
 **Cost.** `--others-stopped` takes 23 s more, and so does a restore in which a connection failed amid a request. A write that is 18 s on its way is sent again.
 
-**Left.** A run of v0.7.0, or one into a cluster whose upgrade is not finished, has no deadline, and [is refused](bug-restore-amid-an-upgrade.md). `HS.MOVE` has none, so a run that wakes may put a few homes back where the backup had them.
+A run of v0.7.0, or one into a cluster whose upgrade is not finished, has no deadline, and [is refused](bug-restore-amid-an-upgrade.md).
 
 **Tests.** `TestARestoreThatWasTakenForStoppedOverwritesNothing`, and the script with `--others-stopped`.
+
+## Homes and pins
+
+`HS.MOVE` had no deadline, so a run that woke put users back where the backup had them, over an operator's later pins. A restore's moves now end in `FENCED`, and their lane refuses those once its fence is down. A deadline was not needed: while the fence is up, the restore is not over, and all its runs give the same homes. The flag adds a byte to a forwarded move in format 7.
+
+**Tests.** `TestARestoresMoveRunsOnlyBehindTheFence`, `TestRestoresFencesUnderFaults` and `restore/paused_restore_moves_homes.py`.

@@ -46,6 +46,7 @@ func TestARestoreThatWasTakenForStoppedOverwritesNothing(t *testing.T) {
 	t.Log("the first run ended with", first.Wait())
 	w.expectAll(usWest, "strong", 2, keys...)
 	w.awaitText("[90000]", func() string { return w.strongly(usWest, "{large}", []any{"STRLEN", "{large}2"}) })
+	w.awaitText("LIFTED", func() string { return fmt.Sprint(w.do(usWest, "HS.MOVE", keys[0], usEast, "PIN", "FENCED").Err()) })
 	if got := w.strongly(usWest, note, []any{"EXISTS", note}); got != "[0]" {
 		t.Errorf("the note is back: %s", got)
 	}

@@ -64,9 +64,9 @@ func (s *sender) put(p *archive.Partition, nonce uint64, resumes bool) error {
 		last = append(last, u.step(nonce, command.LoadUnfence, nil))
 	}
 	if s.cluster.Has(region) && pinned {
-		last = append(last, load.Command{"HS.MOVE", u.name, region, "PIN"})
+		last = append(last, load.Command{"HS.MOVE", u.name, region, "PIN", "FENCED"})
 	} else if s.cluster.Has(region) && u.Keys > 0 && !s.isNamedHome(u.name, region) {
-		last = append(last, load.Command{"HS.MOVE", u.name, region})
+		last = append(last, load.Command{"HS.MOVE", u.name, region, "FENCED"})
 	}
 	err := s.sendStages(s.serverFor(region), u.name, append(stages, first, closing, last), s.judgeOf(u))
 	if err == nil && (len(s.later) >= maxWaiting*load.Workers || s.waitingBytes >= maxWaitingBytes) {

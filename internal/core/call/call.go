@@ -86,6 +86,8 @@ type Request struct {
 	Node    topology.NodeID
 	// KeepPin has a Move leave a pinned partition as it is.
 	KeepPin bool
+	// Fenced has a Move fail unless the cluster's fence is up, so that a whole restore's cannot come after its end.
+	Fenced bool
 	// Founding says that a StartEmpty is for a new cluster, whose shards have had no history.
 	Founding bool
 	// Bulk says that it is one of many, whose sender would rather wait than be refused.

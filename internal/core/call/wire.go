@@ -26,6 +26,7 @@ func (r *Request) Code(c *wire.Codec) {
 	c.Bool(&r.Pin)
 	if r.Kind == Move && c.Since(7) {
 		c.Bool(&r.KeepPin)
+		c.Bool(&r.Fenced)
 	}
 	if r.Kind == DeclareNodeLost {
 		wire.Int(c, &r.Node)

@@ -44,6 +44,9 @@ func (s *Sequencer) move(r *call.Request, header partition.Header) status {
 	switch header.Pinned = r.Pin; {
 	case s.tx.Err() != nil:
 		return needsLoad
+	case r.Fenced && !s.feeds.fenced:
+		s.result.Reply = resp.AppendError(s.result.Reply, command.LoadLifted)
+		return settled
 	case kept && lane.ID(r.Region) != s.Lane:
 		s.result.Reply = resp.AppendError(s.result.Reply, "PINNED the partition is pinned in another region")
 		return settled

@@ -5,6 +5,8 @@ import (
 
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/call"
+	"github.com/homestead-db/homestead/internal/redis/command"
+	"github.com/homestead-db/homestead/internal/redis/event"
 )
 
 func TestAMoveCanKeepAPin(t *testing.T) {
@@ -24,5 +26,23 @@ func TestAMoveCanKeepAPin(t *testing.T) {
 	move(there, false, true)
 	if r.expect("+OK", "+OK"); len(r.confirm().Handoffs) != 1 {
 		t.Error("the partition has not moved, though it has no pin")
+	}
+}
+
+func TestARestoresMoveRunsOnlyBehindTheFence(t *testing.T) {
+	r := newRig(t)
+	for _, c := range []struct {
+		fence event.Fence
+		reply string
+		moves int
+	}{{event.Lifted, "-" + command.LoadLifted, 0}, {event.Raised, "+OK", 1}} {
+		r.s.learnFeeds()
+		r.s.setFeeds(&event.Catalog{Fence: c.fence})
+		m := r.request(call.Move, "HS.MOVE here/k")
+		m.Request.Region, m.Request.Fenced = there, true
+		r.run(m)
+		if r.expect(c.reply); len(r.confirm().Handoffs) != c.moves {
+			t.Errorf("with the fence %v, there should be %d handoffs", c.fence, c.moves)
+		}
 	}
 }

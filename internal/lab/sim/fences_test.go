@@ -130,8 +130,18 @@ func (f *refill) round(whole bool) {
 		step(command.LoadUnfence, "")
 	}
 	if whole {
+		f.move("+OK")
 		f.order("off")
+		f.move("-" + command.LoadLiftedCode)
 	}
+}
+
+// move gives a user a home, as a whole restore does.
+func (f *refill) move(want string) {
+	c := callOf(call.Move, pick(f.random, f.tags...))
+	c.Region, c.Fenced = f.anyRegion(), true
+	f.pause([]*call.Call{c})
+	f.expect(c.Outcome != call.Answered || bytes.HasPrefix(c.Reply, []byte(want)), "a restore's move gives %q, want %q", c.Reply, want)
 }
 
 // visit is a client that reads, writes, scans and moves a user.

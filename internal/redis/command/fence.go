@@ -34,13 +34,16 @@ const (
 // LoadFencedCode begins the errors that say that a partition's fence is not the one that a step needs.
 const LoadFencedCode = "FENCED"
 
-// LoadLiftedCode begins the one that says that the cluster's fence is not up.
-const LoadLiftedCode = "LIFTED"
+// LoadLifted is the one that says that the cluster's fence is not up.
+const (
+	LoadLiftedCode = "LIFTED"
+	LoadLifted     = LoadLiftedCode + " the cluster is open to clients"
+)
 
 const (
 	errLoadUnfinished replyError = LoadFencedCode + " another restore of the partition has not finished; run that again, with --replace and the same --match"
 	errLoadOvertaken  replyError = LoadFencedCode + " another restore has taken the partition over"
-	errLoadLifted     replyError = LoadLiftedCode + " the cluster is open to clients"
+	errLoadLifted     replyError = LoadLifted
 	errFenceChanged   replyError = "ABORTED the fence has another version"
 )
 

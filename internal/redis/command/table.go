@@ -55,7 +55,7 @@ var table = []struct {
 		{"hs.feed", -2, Connection | Format6, noKeys, nil, "CREATE name MATCH pattern [STREAMS n] [RETAIN seconds] [SNAPSHOT] | DROP name | INFO name | LIST", "Manages the feeds of changes."},
 		{"hs.client", 3, Connection | Format6, noKeys, nil, "NOMOVE|STORED ON|OFF", "Says whether the connection's requests may move homes, or whether the errors that are stored under ONCE ids are marked."},
 		{"hs.home", 2, Connection | ReadOnly, oneKey, nil, "key", "Tells where the key's partition has its home."},
-		{"hs.move", -3, Connection | Write, oneKey, nil, "key region [PIN|KEEPPIN]", "Moves the partition's home. PIN stops automatic moves, and KEEPPIN leaves a pinned one alone."},
+		{"hs.move", -3, Connection | Write, oneKey, nil, "key region [PIN|KEEPPIN] [FENCED]", "Moves the partition's home. PIN stops automatic moves, and KEEPPIN leaves a pinned one alone. FENCED is for \"homestead restore\"."},
 		{"hs.layout", 1, Connection, noKeys, nil, "", "Tells which node of this region leads each shard."},
 		{"hs.scan", -3, ReadOnly | Format6, oneKey, scanPartition, "key " + scanSyntax + " [TYPE type]", "Walks over the keys of the key's partition."},
 		{"hs.version", 2, ReadOnly | Format7, oneKey, version, "key", "Returns a text that changes with every write of the key, for \"homestead import\"."},

@@ -143,7 +143,7 @@ func runsInPartition(spec *command.Spec) bool {
 	return spec.Flags&(command.Connection|command.Surveys) == 0
 }
 
-// hsMove runs HS.MOVE key region [PIN|KEEPPIN].
+// hsMove runs HS.MOVE key region [PIN|KEEPPIN] [FENCED].
 func (c *conn) hsMove(args [][]byte) error {
 	if err := command.CheckSizes(args[1:2], nil); err != nil {
 		return err
@@ -155,14 +155,20 @@ func (c *conn) hsMove(args [][]byte) error {
 	} else if c.server.regions().Membership().Stage(region) >= membership.Draining {
 		return refusalf("ERR region '%s' has been removed", args[2])
 	}
+	fenced := len(args) > 3 && is(args[len(args)-1], "fenced")
+	if fenced {
+		args = args[:len(args)-1]
+	}
 	pin, keepPin := len(args) == 4 && is(args[3], "pin"), len(args) == 4 && is(args[3], "keeppin")
 	if len(args) > 3 && !pin && !keepPin {
 		return errSyntax
 	} else if keepPin && !c.server.hasFormat(7) {
 		return refusal("ERR KEEPPIN is off until the cluster's upgrade is finished: see `homestead status`")
+	} else if fenced && !c.server.hasFormat(7) {
+		return refusal(command.LoadLifted)
 	}
 	k := c.prepare(call.Move, partition.Of(args[1]))
-	k.Region, k.Pin, k.KeepPin = region, pin, keepPin
+	k.Region, k.Pin, k.KeepPin, k.Fenced = region, pin, keepPin, fenced
 	c.dispatch(shape{})
 	return nil
 }
