@@ -2,7 +2,9 @@ package stream
 
 import (
 	"fmt"
+	"maps"
 	"slices"
+	"time"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/base/wire"
@@ -15,6 +17,9 @@ const (
 	maxEntries = 2048
 	// maxWatermarks lets a reader that is a few reads behind still find one that it has passed.
 	maxWatermarks = 8
+	maxAwaited    = 256
+	// dateError is more than two nodes' dates differ by.
+	dateError = Date(2 * time.Second)
 )
 
 func (s *Server) read(r *Request, respond func(*Response)) {
@@ -49,7 +54,7 @@ func (s *Server) check(c *Cursor) *Response {
 	for id, point := range c {
 		switch {
 		case point == lane.Point{} && id >= len(logs):
-		case id >= len(logs) || contradicts(&logs[id], point) || fresh && farBeyond(&logs[id], point):
+		case id >= len(logs) || contradicts(&logs[id], point) || fresh && farBeyond(&logs[id], point) || s.neverCame(lane.ID(id), point):
 			return failure(Diverged, fmt.Sprintf("the cluster does not have entry %v of lane %d, and never will", point, id))
 		case farBeyond(&logs[id], point):
 			return failure(Unavailable, fmt.Sprintf("the replica has not heard of epoch %d of lane %d", point.Epoch, id))
@@ -58,6 +63,34 @@ func (s *Server) check(c *Cursor) *Response {
 		}
 	}
 	return nil
+}
+
+// An awaited entry is one that some reader has, and the replica lacks.
+type awaited struct {
+	lane  lane.ID
+	point lane.Point
+}
+
+// neverCame reports that the replica lacks an entry, though it has all that was final when a reader first named that.
+// After an order onto old disks nothing else shows it, as the lane may go on in an epoch just below the entry's.
+func (s *Server) neverCame(id lane.ID, point lane.Point) bool {
+	logs, entry := s.replica.Lanes().Logs, awaited{id, point}
+	if point.Position <= logs[id].Applied || len(s.watermarks) == 0 {
+		return false
+	} else if since, known := s.awaited[entry]; known {
+		w := s.watermarks[len(s.watermarks)-1]
+		return w.Date > since+dateError && w.Cursor[id].Position < point.Position
+	}
+	maps.DeleteFunc(s.awaited, func(e awaited, _ Date) bool {
+		return int(e.lane) >= len(logs) || e.point.Position <= logs[e.lane].Applied
+	})
+	if len(s.awaited) == maxAwaited {
+		clear(s.awaited)
+	}
+	if _, date := s.replica.Date(); date != 0 {
+		s.awaited[entry] = date
+	}
+	return false
 }
 
 // contradicts reports that a lane has gone on without a final entry.

@@ -12,10 +12,12 @@ type openedReplica struct {
 	Replica
 	lanes *lane.State
 	fresh bool
+	date  Date
 }
 
 func (r *openedReplica) Lanes() *lane.State               { return r.lanes }
 func (r *openedReplica) Staleness() (time.Duration, bool) { return 0, r.fresh }
+func (r *openedReplica) Date() (earliest, latest Date)    { return r.date, r.date }
 
 func openedAt(t *testing.T, epoch lane.Epoch) *openedReplica {
 	t.Helper()
@@ -54,5 +56,24 @@ func TestACursorThatIsSeveralLeapsAheadIsNotContradicted(t *testing.T) {
 	r.lanes.Logs[0].Promised = epoch
 	if got := r.refusal(epoch); got != 0 {
 		t.Errorf("a replica that has promised its epoch gives failure %d", got)
+	}
+}
+
+func TestACursorIsRefusedOnceItsEntryIsOverdue(t *testing.T) {
+	const epoch = 1 << 20
+	for leadersPosition, want := range map[lane.Position]Failure{1: Diverged, 100: 0} {
+		r := openedAt(t, epoch)
+		s, got := NewServer(nil, 1, nil, nil, r), Failure(0)
+		for r.date = Date(time.Hour); r.date < Date(time.Hour+4*time.Second); r.date += Date(100 * time.Millisecond) {
+			s.learn(Watermark{r.date - Date(time.Second), Cursor{{Epoch: epoch, Position: leadersPosition}}})
+			if response := s.check(&Cursor{{Epoch: epoch + 8, Position: 100}}); response != nil && r.date <= Date(time.Hour+time.Second) {
+				t.Fatal("a cursor is refused while its entry may be on its way")
+			} else if response != nil {
+				got = response.Failure
+			}
+		}
+		if got != want {
+			t.Errorf("beside a leader at %d, the cursor gets failure %d, not %d", leadersPosition, got, want)
+		}
 	}
 }

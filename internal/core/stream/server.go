@@ -63,13 +63,14 @@ type Server struct {
 
 	snapshots    []*openSnapshot
 	holds        []hold
-	watermarks   []Watermark // the last few, from the oldest
+	watermarks   []Watermark      // the last few, from the oldest
+	awaited      map[awaited]Date // since when
 	lackingUntil map[topology.NodeID]time.Duration
 }
 
 // NewServer returns a server without readers.
 func NewServer(cluster *topology.Cluster, self topology.NodeID, format *wire.Format, env Env, replica Replica) *Server {
-	return &Server{cluster: cluster, self: self, format: format, env: env, replica: replica, lackingUntil: map[topology.NodeID]time.Duration{}}
+	return &Server{cluster: cluster, self: self, format: format, env: env, replica: replica, awaited: map[awaited]Date{}, lackingUntil: map[topology.NodeID]time.Duration{}}
 }
 
 // Serve answers a request, at once or after work in the background.
