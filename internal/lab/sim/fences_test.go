@@ -3,8 +3,8 @@ package sim
 import (
 	"bytes"
 	"fmt"
-	"math"
 	"iter"
+	"math"
 	"math/rand/v2"
 	"runtime"
 	"strings"

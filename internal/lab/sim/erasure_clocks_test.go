@@ -1,0 +1,65 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/core/call"
+)
+
+func TestClocksThatDifferDoNotReorderASendAndAnErasure(t *testing.T) {
+	t.Parallel()
+	playOn(t, referenceLayout(), 2, sendsAndErasures(func(*world) {}))
+}
+
+func TestClocksThatDifferReorderNothingAcrossACutLink(t *testing.T) {
+	t.Parallel()
+	playBug(t, "send-revives-an-erased-receiver", referenceLayout(), "keys, want", sendsAndErasures(func(w *world) {
+		w.cut(slices.Concat(w.in(usWest), w.in(euWest)), bothWays, w.in(usEast))
+		w.run(40 * second)
+	}))
+}
+
+// sendsAndErasures has each follow the other's reply, by 20 ms. A send that has run before the erasure leaves no key either, so both outcomes are certain.
+func sendsAndErasures(fault func(*world)) func(*world) {
+	return func(w *world) {
+		for region, skew := range []time.Duration{450 * millisecond, -450 * millisecond, 400 * millisecond, -400 * millisecond} {
+			for _, p := range w.in(topology.Region(region)) {
+				defer w.setClock(p, skew-p.life.origin%wallError)()
+			}
+		}
+		w.run(5 * second)
+		fault(w)
+		write := func(via *process, key string, commands ...[]string) {
+			c := callOf(call.Write, key, commands...)
+			w.callAll(via, c)
+			w.expect(c.Outcome == call.Answered && c.Reply[0] != '-', "%q gives %q", commands, c.Reply)
+		}
+		wait := func() { w.run(20 * millisecond) }
+		var checks []func()
+		for from := range topology.Region(w.regions) {
+			for to := range topology.Region(w.regions) {
+				for arrives := range int64(2) {
+					sender, receiver := "{"+w.homed(from, "sender")+"}", "{"+w.homed(to, fmt.Sprint("receiver", from, arrives))+"}"
+					via := w.gateway(pick(w.random, from, to)) // for both, as no client is faster than the links
+					send := func() { write(via, sender, []string{"INCR", sender}, []string{"HS.SEND", "SET", receiver, "1"}) }
+					erase := func() { write(via, receiver, []string{"HS.ERASE", receiver}) }
+					if arrives == 1 {
+						all(erase, wait, send)()
+					} else {
+						all(send, wait, erase)()
+					}
+					checks = append(checks, func() {
+						reply, err := w.askAny(call.StrongRead, receiver, "EXISTS", receiver)
+						w.expect(err == nil && reply.Int == arrives, "%s has %d keys, want %d (%v)", receiver, reply.Int, arrives, err)
+					})
+				}
+			}
+		}
+		w.run(8 * second)
+		all(checks...)()
+	}
+}
