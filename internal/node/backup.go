@@ -49,9 +49,15 @@ type streams struct{ *node }
 
 func (s streams) Origin() archive.Origin {
 	cluster := s.config.Cluster
-	o := archive.Origin{Cluster: cluster.ID, Regions: cluster.Founded(), Added: cluster.Regions[len(cluster.Founded()):], Shards: cluster.Shards, Format: s.host.Format()}
+	o := archive.Origin{Cluster: cluster.ID, Regions: cluster.Founded(), Added: cluster.Regions[len(cluster.Founded()):], Heirs: map[string]string{}, Shards: cluster.Shards, Format: s.host.Format()}
 	if id := s.host.Founding().ID(); id != 0 {
 		o.Founding = id.String()
+	}
+	members := s.host.Directory().Membership()
+	for region := range topology.Region(len(cluster.Regions)) {
+		if heir := members.HomeOf(region, cluster); heir != region && int(heir) < len(cluster.Regions) {
+			o.Heirs[cluster.Regions[region]] = cluster.Regions[heir]
+		}
 	}
 	return o
 }

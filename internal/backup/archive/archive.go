@@ -18,10 +18,12 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -58,12 +60,17 @@ type Origin struct {
 	Shards   int      `json:"shards"`
 	// Added are the regions after the founding ones. They only name homes, and are no part of the cluster's identity.
 	Added []string `json:"added_regions,omitempty"`
+	// Heirs has, for each region that has been removed, the one that its users are at home in. It too only names homes.
+	Heirs map[string]string `json:"heirs,omitempty"`
 	// Format is the one that the cluster writes in, and no part of its identity either.
 	Format wire.Version `json:"format"`
 }
 
 // AllRegions lists them by number.
 func (o *Origin) AllRegions() []string { return slices.Concat(o.Regions, o.Added) }
+
+// HeirOf returns the region that has another's users, which is itself unless it has been removed.
+func (o *Origin) HeirOf(region string) string { return cmp.Or(o.Heirs[region], region) }
 
 // Same reports whether two origins are one history of one cluster.
 func (o *Origin) Same(other *Origin) bool {
@@ -144,10 +151,17 @@ func Create(ctx context.Context, b bucket.Bucket, key []byte, origin Origin) (*A
 	if err == nil && !a.Same(&origin) {
 		return nil, Mismatch(fmt.Sprintf("that URL has the backups of another cluster (%.64q, founding %.64q), so give this one a URL of its own", a.Cluster, a.Founding))
 	}
-	if err != nil || len(origin.Added) <= len(a.Added) && origin.Format <= a.Format {
-		return a, err
+	if err != nil {
+		return nil, err
+	}
+	newHeirs := len(origin.Heirs) >= len(a.Heirs) && len(origin.Added) >= len(a.Added) && !maps.Equal(origin.Heirs, a.Heirs)
+	if len(origin.Added) <= len(a.Added) && origin.Format <= a.Format && !newHeirs {
+		return a, nil
 	} else if len(origin.Added) > len(a.Added) {
 		a.Added = origin.Added
+	}
+	if newHeirs {
+		a.Heirs = origin.Heirs
 	}
 	a.format.Raise(origin.Format)
 	return a, a.putRoot(ctx)

@@ -63,7 +63,7 @@ func (j *job) restoreChosen(ctx context.Context, a *archive.Archive) error {
 				if j.hasOtherSends(p, u) {
 					return j.settle(u, errOtherSends)
 				}
-				region, _ := j.moment.Home(p)
+				region, _ := j.homeOf(p)
 				return s.replace(j.serverFor(region), u)
 			} else if p.Erased {
 				j.count(func(r *Result) { r.Erased++ })

@@ -32,7 +32,7 @@ func (s *sender) put(p *archive.Partition, nonce uint64, resumes bool) error {
 		}
 		u.ErasedAt = math.MaxInt64
 	}
-	region, pinned := s.moment.Home(p)
+	region, pinned := s.homeOf(p)
 	s.count(func(r *Result) {
 		if r.Keys, r.Lost = r.Keys+int64(u.Keys), r.Lost+int64(u.Lost); p.Erased {
 			r.Erased++

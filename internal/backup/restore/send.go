@@ -102,6 +102,14 @@ func (j *job) newSender(ctx context.Context) *sender {
 	return s
 }
 
+// homeOf returns a user's former home, or the region that took its users over if the cluster has none of that name.
+func (j *job) homeOf(p *archive.Partition) (region string, pinned bool) {
+	if region, pinned = j.moment.Home(p); !j.cluster.Has(region) {
+		region = j.moment.HeirOf(region)
+	}
+	return region, pinned
+}
+
 // serverFor returns a user's former home, or else the region that the operator named.
 func (j *job) serverFor(region string) *load.Server { return cmp.Or(j.homes[region], j.near) }
 

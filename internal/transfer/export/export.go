@@ -71,6 +71,7 @@ func Run(ctx context.Context, o Options, output *Output) error {
 				return err
 			}
 			home, _ := m.Home(p)
+			home = m.HeirOf(home)
 			before := keys
 			err = command.Entries(bank, p.Name, m.Date.Time().UnixMilli(), func(e *rdb.Entry) error {
 				output.done.Filling = output.done.Filling || string(p.Name) == event.RestoreKey
