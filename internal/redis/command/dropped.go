@@ -1,10 +1,10 @@
 package command
 
 import (
+	"bytes"
 	"slices"
 
-	"github.com/klauspost/compress/s2"
-
+	"github.com/homestead-db/homestead/internal/base/partition"
 	"github.com/homestead-db/homestead/internal/redis/event"
 	"github.com/homestead-db/homestead/internal/storage/store"
 )
@@ -40,11 +40,11 @@ func (r *Runner) noteDropped(note *event.Dropped, lostGroups []uint64) {
 	r.put(store.Members, r.ownKey(catalogPrefix), event.Encode(note))
 }
 
-// succeeds reports whether a new group is the first to take the name of one that was lost with an earlier feed,
+// succeeds reports whether a new group may be the first to take the name of one that was lost with an earlier feed,
 // and after which ID it resumes. It gets a gap unless the stream has all since then.
 func (s *stream) succeeds(g *group) (after streamID, _ bool) {
 	note, own := s.r.dropped(), KeyHash(groupRows.named(g.name))
-	if !slices.Contains(note.Groups, own) {
+	if !note.MayHave(own) {
 		return after, false
 	}
 	note.Groups = slices.DeleteFunc(note.Groups, func(lost uint64) bool { return lost == own })
@@ -52,33 +52,18 @@ func (s *stream) succeeds(g *group) (after streamID, _ bool) {
 	return streamID{note.Millis, note.Sequence}, true
 }
 
-// noteOfFeed returns the note for a stream that a restore leaves out, given its record and all members by their ids.
-func noteOfFeed(stored []byte, members map[uint64][]store.Write) []byte {
-	var c record
-	var note event.Dropped
-	look := func(p page) {
-		for e := range p.all {
-			if len(e.name) > 0 && e.name[0] == groupTag && len(note.Groups) < maxLostGroups {
-				note.Groups = append(note.Groups, KeyHash(e.name))
-			}
-		}
+// lostFeed returns the partition of a backup's write, if that is of a feed's stream or of its note. The cluster's own partitions have catalogs under that key.
+func lostFeed(w store.Write) (name []byte, _ bool) {
+	if key, ok := UserKey(w.Space, w.Key); ok {
+		return partition.Of(key), isFeedRecord(key, w.Value)
 	}
-	c.parse(stored)
-	look(slices.Concat(c.head, c.payload, c.tail))
-	for _, w := range members[c.id] {
-		if len(w.Value) > 0 && w.Value[0] == 0 {
-			w.Value, _ = s2.Decode(nil, w.Value[1:]) // a damaged page names no group
-		}
-		look(w.Value)
-	}
-	return event.Encode(&note)
+	name, noted := bytes.CutPrefix(w.Key, []byte(catalogPrefix))
+	return name, noted && w.Space == store.Members && !outsideFence(name)
 }
 
-// loadDropped adds such a note to the partition's own.
-func (r *Runner) loadDropped(encoded []byte) {
-	var loaded event.Dropped
-	if event.Decode(encoded, &loaded) != nil {
-		r.refuse(errLoadMalformed)
-	}
-	r.noteDropped(r.dropped(), loaded.Groups)
+// loadDropped notes that a whole restore has left the partition's feed out.
+func (r *Runner) loadDropped() {
+	note := r.dropped()
+	note.Restored = true
+	r.noteDropped(note, nil)
 }

@@ -595,12 +595,45 @@ func TestAGroupThatWasLostWithItsFeedResumesWithAGap(t *testing.T) {
 		h.cursor = event.Cursor{}
 		h.relay(program(Single, "set {p}a 2"))
 		s.expect(program(Multi, "xgroup create feed:{f:0} g 0 resume; xgroup create feed:{f:0} new 0 resume; xgroup create feed:{f:0} told 0"), "*3 +OK +OK +OK")
-		s.check("xreadgroup group g c streams feed:{f:0} >", "-GAP …")
-		s.check("xgroup setid feed:{f:0} g 0", "+OK")
+		for _, name := range map[bool][]string{false: {"g"}, true: {"g", "new"}}[restored] { // which may have been made after the backup
+			s.check("xreadgroup group "+name+" c streams feed:{f:0} >", "-GAP …")
+			s.check("xgroup setid feed:{f:0} "+name+" 0", "+OK")
+		}
 		for _, name := range []string{"g", "new", "told"} {
 			s.check("xreadgroup group "+name+" c streams feed:{f:0} >", "*1 …")
 		}
 	}
+}
+
+func TestAGroupResumesWithAGapAfterARestoreThatHasNoTraceOfIt(t *testing.T) {
+	for _, c := range []struct{ dropped, snapshot bool }{{}, {dropped: true}, {snapshot: true}} {
+		h := newFedHome(t)
+		if h.stream.env.Format = event.GroupsSince; c.dropped {
+			h.onStream(event.Remove, nil)
+		}
+		pieces := h.stream.loadable()
+		h.stream = newHome(t)
+		h.stream.env.Format, h.feed.Snapshot = event.GroupsSince, c.snapshot
+		h.stream.enter([]byte("f:0"))
+		for _, piece := range pieces {
+			h.stream.words("HS.LOAD", "f:0", "1", "0", LoadPut, piece)
+		}
+		h.onStream(event.Open, nil)
+		h.relay(program(Single, "set {p}a 1"))
+		h.stream.check("xgroup create feed:{f:0} later 0 resume", "+OK")
+		h.stream.check("xreadgroup group later c streams feed:{f:0} >", map[bool]string{false: "-GAP …", true: "*1 …"}[c.snapshot])
+	}
+}
+
+func TestAGroupResumesWithAGapAfterARestoreToBeforeItsFeed(t *testing.T) {
+	restored := newFedHome(t)
+	restored.stream.env.Format = event.GroupsSince
+	restored.relay(program(Single, "set {p}a 1"))
+	restored.stream.check("xgroup create feed:{f:0} older 0 resume", "+OK")
+	knownbug.Expect(t, "restarted-consumer-misses-a-new-feed", func(t testing.TB) {
+		restored.stream.TB = t
+		restored.stream.check("xreadgroup group older c streams feed:{f:0} >", "-GAP …")
+	})
 }
 
 func TestADateGivesAGapAfterARestoreToBeforeTheFeed(t *testing.T) {

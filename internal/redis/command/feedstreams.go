@@ -179,7 +179,7 @@ func (s *stream) openFor(f *event.Feed) error {
 		return replyError(LoadExistsCode + " the key '" + quote(s.key) + "' exists, and the feed needs it")
 	}
 	s.fed, s.deadline, s.feedSummary = true, 0, feedSummary{feed: f.ID, founding: s.r.env.Founding, lost: s.takeID()}
-	if note := s.r.dropped(); len(note.Groups) > 0 {
+	if note := s.r.dropped(); note.MayHaveGroups() {
 		if note.Millis, note.Sequence = 0, 0; f.Snapshot {
 			note.Millis, note.Sequence = s.lost.millis, s.lost.sequence
 		}

@@ -169,7 +169,7 @@ func (r *Runner) loadPuts(effects []byte, nonce uint64, step []byte) error {
 		case tombstone && bytes.Equal(name, r.env.Partition):
 			r.put(w.Space, w.Key, w.Value)
 		case w.Space == store.Members && bytes.Equal(w.Key, r.ownKey(catalogPrefix)):
-			r.loadDropped(w.Value)
+			r.loadDropped()
 		case IsOfSends(w):
 			if err := r.loadOfSends(w); err != nil {
 				return err
@@ -241,7 +241,6 @@ type Load struct {
 // A pattern is for chosen users. It takes only the keys that match, and nothing of sends, as other users go on from where they are.
 func Loadable(effects, pattern []byte, nowMillis int64) (l Load) {
 	members, lost := map[uint64][]store.Write{}, func(w store.Write) bool { return store.Unfit(w.Value) }
-	var feeds []store.Write
 	for w := range store.Writes(effects) {
 		if w.Space == store.Members && bytes.HasPrefix(w.Key, []byte(counterPrefix)) {
 			l.Counter = w.Value
@@ -254,14 +253,10 @@ func Loadable(effects, pattern []byte, nowMillis int64) (l Load) {
 			l.Writes = append(l.Writes, w)
 		} else if _, id := Owner(w.Slot, w.Space, w.Key); id != 0 {
 			members[id] = append(members[id], w)
-		} else if key, ok := UserKey(w.Space, w.Key); ok && pattern == nil && isFeedRecord(key, w.Value) {
-			w.Space, w.Key = store.Members, append([]byte(catalogPrefix), partition.Of(key)...)
-			feeds = append(feeds, w)
+		} else if name, lost := lostFeed(w); lost && pattern == nil {
+			w.Space, w.Key, w.Value = store.Members, append([]byte(catalogPrefix), name...), event.Encode(&event.Dropped{Restored: true})
+			l.Writes = append(l.Writes, w)
 		}
-	}
-	for _, w := range feeds {
-		w.Value = noteOfFeed(w.Value, members)
-		l.Writes = append(l.Writes, w)
 	}
 	l.Unkeyed = len(l.Writes)
 	redactOutcomes(l.Writes)

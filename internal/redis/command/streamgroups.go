@@ -2,7 +2,6 @@ package command
 
 import (
 	"math"
-	"slices"
 	"strconv"
 	"strings"
 
@@ -140,7 +139,7 @@ func (s *stream) placeGroup(g *group, args [][]byte, create bool, options groupO
 		return err
 	case create && g != nil:
 		return replyError("BUSYGROUP Consumer Group name already exists")
-	case create && options.resume && !s.fed && slices.Contains(s.r.dropped().Groups, KeyHash(groupRows.named(args[3]))):
+	case create && options.resume && !s.fed && s.r.dropped().MayHave(KeyHash(groupRows.named(args[3]))):
 		return replyError("NOGROUP the group was lost with its feed, and can resume only once that has been created again")
 	case create:
 		g = &group{name: args[3], number: s.number(args[3])}

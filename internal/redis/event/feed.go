@@ -301,6 +301,8 @@ type Dropped struct {
 	Groups []uint64
 	// They resume after this ID. It is the one that the stream's present feed began with if that has a snapshot, and otherwise zero.
 	Millis, Sequence uint64
+	// Restored says that any other group may have been lost too, as a restore has no trace of those from after its moment.
+	Restored bool
 }
 
 // GroupsSince is the format that brought those.
@@ -312,7 +314,14 @@ func (d *Dropped) Code(c *wire.Codec) {
 		wire.Ints(c, &d.Groups, math.MaxInt)
 		wire.Int(c, &d.Millis)
 		wire.Int(c, &d.Sequence)
+		c.Bool(&d.Restored)
 	}
 }
 
-func (d *Dropped) needsFormat7() bool { return len(d.Groups) > 0 }
+func (d *Dropped) needsFormat7() bool { return d.MayHaveGroups() }
+
+// MayHaveGroups reports whether any has yet to resume.
+func (d *Dropped) MayHaveGroups() bool { return len(d.Groups) > 0 || d.Restored }
+
+// MayHave reports whether one has, given its hash.
+func (d *Dropped) MayHave(group uint64) bool { return d.Restored || slices.Contains(d.Groups, group) }

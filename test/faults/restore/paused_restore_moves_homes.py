@@ -13,7 +13,7 @@ with tempfile.TemporaryDirectory() as folder:
         need(c.run("west-1", "backup", "create", "--to", url)[0] == 0, "the trial is void: no backup")
     with real(shards=1, regions=("west", "east", "eu")) as c:
         restore, conn = ["restore", "--from", url, "--addr", c.addr("west-1")], c.conn("west-1")
-        need(c.run("east-1", "drain")[0] == 0, "the trial is void: east was not drained")
+        need(c.run("east-1", "drain")[0] == 0 and c.wait(lambda: "drained" in str(c.conn("west-1")("HS.MOVE", f"probe{time.time()}", "east")), 30), "the trial is void: east was not drained")
         first = subprocess.Popen([c.binary, *restore])
         need(c.wait(lambda: ask(c, "west-1", "DBSIZE") > len(keys), 60), "the trial is void: the first run wrote nothing")
         time.sleep(1), first.send_signal(signal.SIGKILL if control else signal.SIGSTOP)
