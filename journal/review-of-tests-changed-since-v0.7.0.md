@@ -91,3 +91,5 @@ These had no second reader before. None is looser.
 - `send_asyncio.py` [takes a `TypeError` for an unknown outcome](bug-asyncio-sender-dies.md).
 - `replication/stale_floor_after_lost_writes.py` first takes the one `BADTOKEN` that an open connection gets after an order.
 - `operator/drill_without_one_node_joins_production.py` ignores errors as it cleans up.
+
+The other tests that were looser than they need be are strict again. `TestAnOrderGivesUpSuchACopy` keeps the receipt from before the old disks. `TestEveryListedMomentIsExactOrTheDamageIsNamed` leaves stray lists out of its draw, and excuses no loss. Two lost cases are back: an import from Homestead without `--tag`, and a resumption without a token.

@@ -38,16 +38,22 @@ func TestAnImportFromHomesteadTakesWaitingSendsAndOnceIDs(t *testing.T) {
 	w := open(t, devtest.Start(t, twoRegions()).ManifestPath())
 	w.expectNothingLeftBehind(old)
 	run := w.startTool(t.TempDir(), "import", "--from", "redis://"+old.addr(usWest), "--addr", w.addr(usWest), "--tag", userTag)
+	untagged := open(t, devtest.Start(t, twoRegions()).ManifestPath())
+	plainRun := untagged.startTool(t.TempDir(), "import", "--from", "redis://"+old.addr(usWest), "--addr", untagged.addr(usWest))
 	run.await("Waiting for the source to deliver")
+	plainRun.await("Waiting for the source to deliver")
 	old.surely(usWest, "HS.DO", "homestead:send-errors", "ONCE", "free", "RUN", 2, "DEL", "homestead:send-errors")
 	run.expect(true, equals)
-	if got := w.strongly(usWest, "homestead:send-errors", []any{"XLEN", "homestead:send-errors"}); got != "[1]" {
-		t.Errorf("the stream of errors has %s entries", got)
+	plainRun.expect(true, equals)
+	for _, w := range []world{w, untagged} {
+		if got := w.strongly(usWest, "homestead:send-errors", []any{"XLEN", "homestead:send-errors"}); got != "[1]" {
+			t.Errorf("the stream of errors has %s entries", got)
+		}
+		if got := fmt.Sprint(w.surely(usWest, order...).([]any)[1]); got != "[-5 OK]" {
+			t.Errorf("an order that is repeated after the import gives %s", got)
+		}
+		w.expectAll(usWest, "strong", 5, "{bob}")
 	}
-	if got := fmt.Sprint(w.surely(usWest, order...).([]any)[1]); got != "[-5 OK]" {
-		t.Errorf("an order that is repeated after the import gives %s", got)
-	}
-	w.expectAll(usWest, "strong", 5, "{bob}")
 	for user := range 8 {
 		if got := fmt.Sprint(w.surely(usWest, charge(fmt.Sprintf("wallet:{%d}", user))...)); !strings.HasSuffix(got, "[1]]") {
 			t.Errorf("a repeat whose id a renamed key also had gives %s", got)

@@ -199,24 +199,26 @@ func TestEveryListedMomentIsExactOrTheDamageIsNamed(t *testing.T) {
 			for _, kind := range []string{copyName, headName, indexName, partsFolder, erasedFolder, logFolder, logFolder + "last"} {
 				var name string
 				var data []byte
-				var stray bool // a list whose segment was never stored, so that nothing needs it
 				r.bucket.Edit(func(all map[string][]byte) {
 					prefix, last := strings.CutSuffix(newest+kind, "last")
-					names := slices.DeleteFunc(slices.Sorted(maps.Keys(all)), func(name string) bool { return !strings.HasPrefix(name, prefix) })
+					names := slices.DeleteFunc(slices.Sorted(maps.Keys(all)), func(name string) bool {
+						// Nothing needs a list whose segment was never stored.
+						stray := kind == erasedFolder && !strings.HasSuffix(name, copyName) && all[strings.Replace(name, erasedFolder, logFolder, 1)] == nil
+						return stray || !strings.HasPrefix(name, prefix)
+					})
 					if last {
 						name = names[len(names)-1]
 					} else if len(names) > 0 {
 						name = names[r.random.IntN(len(names))]
 					}
 					data = all[name]
-					stray = kind == erasedFolder && !strings.HasSuffix(name, copyName) && all[strings.Replace(name, erasedFolder, logFolder, 1)] == nil
 					delete(all, name)
 				})
 				if name == "" {
 					continue
 				}
 				// Other writers' segments may have all that one had, and then every moment is still exact.
-				if r.audit("without "+name) == nil && !strings.HasPrefix(kind, logFolder) && !stray {
+				if r.audit("without "+name) == nil && !strings.HasPrefix(kind, logFolder) {
 					t.Errorf("the loss of %s is not named", name)
 				}
 				r.bucket.Edit(func(all map[string][]byte) { all[name] = data })

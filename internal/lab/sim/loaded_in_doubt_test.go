@@ -107,7 +107,8 @@ func TestAnOrderGivesUpSuchACopy(t *testing.T) {
 		clear(w.coverage)
 		l := w.loadInDoubt()
 		w.outrankForGood(l)
-		w.receipts = nil // as the order gives up a confirmed write
+		w.expect(w.receipts[0].partition == l.partition, "the first receipt is of %s", w.receipts[0].partition)
+		w.receipts = w.receipts[:1] // as the order gives up the writes that the old disks lack
 		w.declareLost(l.loaders[0])
 		w.giveUpFolders(l.partition, l.loaders[1])
 		w.expectNext(usWest, l.partition, 1)

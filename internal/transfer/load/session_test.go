@@ -3,6 +3,7 @@ package load
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"fmt"
 	"slices"
 	"strings"
@@ -13,7 +14,7 @@ import (
 	"github.com/homestead-db/homestead/internal/base/partition"
 )
 
-// A founded server has two shards, of which the second takes only its own token. Its user may read no key.
+// A founded server has two shards, of which the second takes only its own tokens. Those begin alike, and each session's is another. Its user may read no key.
 type founded struct {
 	abandonHook
 	token *string
@@ -23,12 +24,12 @@ func (f founded) ProcessHook(redis.ProcessHook) redis.ProcessHook {
 	return func(_ context.Context, c redis.Cmder) error {
 		switch words := c.Args(); {
 		case words[0] == "HS.LAYOUT":
-		case words[2] == "SESSION" && words[3] != *f.token && partition.Slot(words[1].([]byte)) >= 8192:
+		case words[2] == "SESSION" && !strings.HasPrefix(words[3].(string), *f.token) && partition.Slot(words[1].([]byte)) >= 8192:
 			return Refusal("BADTOKEN")
 		case strings.Contains(fmt.Sprint(words[2:]), fmt.Sprint(words[1])):
 			return Refusal("NOPERM")
 		}
-		c.(*redis.Cmd).SetVal([]any{*f.token, nil})
+		c.(*redis.Cmd).SetVal([]any{*f.token + rand.Text(), nil})
 		return nil
 	}
 }
@@ -57,6 +58,9 @@ func TestAHomesteadThatRefusesItsTokenIsAnotherServer(t *testing.T) {
 	first := identify(&s)
 	if !Same(first, identify(&s)) || !slices.Equal(identify(&session{token: first[0].Memory})[0].IDs, first[0].IDs) {
 		t.Error("one run finds a change, or the next does not know the cluster")
+	}
+	if slices.Equal(identify(new(session))[0].IDs, first[0].IDs) {
+		t.Error("a run that resumes without a token is sure of the cluster")
 	}
 	if token = "second"; slices.Equal(identify(&session{token: first[0].Memory})[0].IDs, first[0].IDs) {
 		t.Error("the next run takes a cluster that has given up data for the same")
