@@ -6,8 +6,10 @@
 
 **Fix.** A last pop starts within 0.1 s of the timeout and has a whole deadline, or is refused.
 
+One or two jobs in a hundred were still lost, for an older cause. A route that had been idle for 0.3 s sent the pop to the nearest region just as its trust in that ran out. It still trusted a farther one, so it turned there at once, and gave the pop up as unanswered. Another region's silence now counts only from when it was sent a call.
+
 **Turned down.** The router could keep back any write that has less time left than that hold. But a new local leader ends the hold at once, so it would fail writes that now outlive a slow election.
 
 **Cost.** If an element comes just before the timeout, and the node takes over 0.1 s to see that, the wait ends in `TRYAGAIN` and the element stays.
 
-**Tests.** `TestALastPopHasAWholeDeadlineOrDoesNotStart` and `clients/pop_at_its_timeout_loses_the_job.py`.
+**Tests.** `TestALastPopHasAWholeDeadlineOrDoesNotStart`, `TestAnotherRegionIsNotTakenForSilentBeforeItCouldAnswer` and `clients/pop_at_its_timeout_loses_the_job.py`.

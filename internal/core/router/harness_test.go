@@ -18,8 +18,8 @@ import (
 const (
 	tick = 10 * time.Millisecond
 	trip = 60 * time.Millisecond
-	// The router is on self, in region 0. So are first and second, and abroad is in region 1.
-	self, first, second, abroad topology.NodeID = 1, 2, 3, 4
+	// The router is on self, in region 0. So are first and second, abroad is in region 1, and overseas in region 2.
+	self, first, second, abroad, overseas topology.NodeID = 1, 2, 3, 4, 8
 )
 
 // A rig is a router of one shard, and the world around it.
@@ -44,7 +44,10 @@ type dispatched struct {
 
 func newRig(t *testing.T) *rig {
 	r := &rig{T: t, now: time.Hour, leaders: make(map[topology.NodeID]group.Term)}
-	cluster := &topology.Cluster{Regions: []string{"near", "far"}, RTT: [][]time.Duration{{0, trip}, {trip, 0}}, Shards: 1}
+	cluster := &topology.Cluster{
+		Regions: []string{"near", "far", "farthest"}, Shards: 1,
+		RTT: [][]time.Duration{{0, trip, 2 * trip}, {trip, 0, trip}, {2 * trip, trip, 0}},
+	}
 	r.shard = New(cluster, topology.Node{ID: self}, budget.New(8<<20), 0, func(topology.Shard) Env { return r }).Shard(0)
 	return r
 }

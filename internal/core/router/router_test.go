@@ -242,6 +242,25 @@ func TestBypassingWriteEndsOnceTheLocalLeaderHasRaisedItsFloor(t *testing.T) {
 	r.expect(write, call.Answered)
 }
 
+// An idle route asks nobody who leads, and its trust in a nearer region runs out first.
+func TestAnotherRegionIsNotTakenForSilentBeforeItCouldAnswer(t *testing.T) {
+	r := newRig(t)
+	r.shard.route(false).choose(r.Now())
+	r.failOver()
+	r.submit(call.Read, "read")
+	r.answer(r.expectSent(abroad, "read")[0], call.Result{})
+	r.leaders[overseas] = 1
+	r.pass(tick)
+	clear(r.leaders)
+	r.pass(trip + trustTime - 2*tick)
+	write := r.submit(call.Write, "write")
+	sent := r.expectSent(abroad, "write")
+	r.pass(trip)
+	r.answer(sent[0], call.Result{})
+	r.pass(bypassTime + tick)
+	r.expect(write, call.Answered)
+}
+
 func TestRouterThatHasJustStartedSoonTurnsToAnotherRegion(t *testing.T) {
 	r := newRig(t)
 	r.shard.started = r.now
