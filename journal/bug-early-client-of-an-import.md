@@ -13,6 +13,6 @@
 
 It also did nothing for a cluster that had any key, as after the import of a first database.
 
-**What is left to try.** A fence for only the names that an import may write, which its user could raise for their own patterns. The operator would have to say which those are.
+**Why no narrower fence will do.** The check knows the source's keys, and could fence only their partitions. But a source that is followed may gain a key in any partition before the import hears of it, which is what the test does. Nor would it do to refuse only missing keys, as a copy may be as far behind as a key that is absent. That leaves a fence for names that the operator lists. It would protect nobody who gave no list, or who came before the import began.
 
 **Test.** `TestAnImportKnowsItsSource/an_early_client_reads_no_key_as_absent`, which is expected to fail.

@@ -8,7 +8,7 @@
 
 **Fix.** The state has the source's present process and replication ids, and for each an offset beyond which nothing has been copied. A server goes on from them if it has one of the ids, or took over from one at that offset or later. Any other is first only read, and the import stops if a single copy differs from it. Once the import has deleted a copy, so does a key that it does not know, as that may be the deleted one. `--accept-restart` is the operator's word that the server has kept its data. Every write over a copy first waits for a survey that finds the source unchanged. So does every other write, if the source has a replica or a copy has been deleted.
 
-**Cost.** A following import lags by up to 200 ms more, and asks the source for `INFO` five times a second. With the guards, it follows about 24,000 changed keys a second, where v0.7.0 did 110,000. A source that restarts with its data and is then written to needs the operator's word, unless it had a replica and saved a snapshot as it stopped. So does a failover that loses a write.
+**Cost.** A following import lags by up to 200 ms more, and asks the source for `INFO` five times a second. With the guards, it follows about 24,000 changed keys a second, where v0.7.0 did 110,000. On three busy cores, the first copy of 200,000 keys ran at 45,000 a second from a primary with a replica, and 60,000 from a lone one, in one run of each. A source that restarts with its data and is then written to needs the operator's word, unless it had a replica and saved a snapshot as it stopped. So does a failover that loses a write.
 
 **Tests.** `TestAnImportTouchesOnlyItsOwn`, `TestAnImportUndoesNoChangeToItsCopies`, `TestAnImportNeverFollowsItsSourceBack` and `TestALedgerKnowsOnlyAServerThatHasAllItHasCopied`.
 

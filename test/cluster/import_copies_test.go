@@ -162,7 +162,7 @@ func TestAnImportKnowsItsSource(t *testing.T) {
 		host, port, _ := net.SplitHostPort(m.source.Addr)
 		m.awaitText("link_status:up", valkeytest.Start(m, "--replicaof", host, port), "INFO", "replication")
 		m.there("SET", "snapshot:1", 1)
-		m.there("SAVE")
+		m.awaitText("OK", m.source, "SAVE")
 		m.there("MSET", "snapshot:2", 1, "snapshot:3", 1)
 		run := m.follow()
 		m.source.Restart(m)

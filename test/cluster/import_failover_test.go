@@ -167,7 +167,7 @@ func TestAnImportNeverFollowsItsSourceBack(t *testing.T) {
 	w := startForImports(t)
 	fill := func(m *move, prefix string) {
 		m.script(`for i = 1, 20 do redis.call('SET', '` + prefix + `' .. i, 'old') end`)
-		m.there("SAVE")
+		m.awaitText("OK", m.source, "SAVE") // which is refused while a replica's copy is being ended
 	}
 
 	w.runMove("to a snapshot in which one key is older", func(m *move) {
