@@ -20,4 +20,18 @@ A seek reads a block of every layer, so the copy lacked what any table had in th
 
 **Tests.** `TestTheCopyThatIsSetAsideHasWhatCanBeReadAndNothingOld` spoils a random place in layers of puts, patches, deletions and drops. `TestADamagedBlockCostsTheCopyThatIsSetAsideNoOtherTablesKeys` had failed for another reason than it said: its block also had the last checkpoint's stamp, so the shard did not open at all. It now has a later checkpoint, and allows the block's own four keys to be lost.
 
-**Still open.** If a table's index or its list of dropped ranges is damaged, no lookup passes that table. Only newer tables' keys are then kept in its range. Its blocks could be found without the index, which was not tried. A second table that is damaged in the same range gives no keys behind that place. `ONCE` ids behind a damaged one are left out too. `TestADamagedIndexCostsTheCopyThatIsSetAsideNoKeys` is expected to fail.
+## A damaged index, and `ONCE` ids
+
+No lookup passes a table whose index is damaged, so the copy had only newer tables' keys in its range. And one damaged `ONCE` id cost all those behind it, or all, if the node had found it as it started.
+
+**Fix.** An index follows from the data blocks, whose ends their checksums show. So the rescue writes the table again in memory, with Pebble's own writer (`lsm/reindex.go`). If that gives the very same data blocks, it puts the index back into the file, and checks the whole. Reading the blocks directly was rejected, as our code would then have to merge layers. Damaged `ONCE` ids are passed over.
+
+**Cost.** None for sound data. A damaged table is in memory twice.
+
+**Tests.** `TestADamagedIndexCostsTheCopyThatIsSetAsideNoKeys` has both formats of table, with one or two levels of index, and dropped ranges. `TestADamagedOutcomeCostsTheCopyThatIsSetAsideNoOthers` kept none of 100 ids before.
+
+## What no copy can have
+
+A damaged data block or list of dropped ranges may have replaced or deleted any older key in its range. Two disks that differ only in that part look the same, so such a key is left out unless the table's filter clears it.
+
+**Still open.** The rescue also gives up on a table whose index is on a sector that cannot be read, or whose footer or properties are damaged. It reads no further in a second table that is damaged in the same range, or in a file of `ONCE` ids that has lost an entry's length. Those keys remain only in the shard's own files. The same cure does not reach a footer or properties, as only they say where the data blocks end and the dropped ranges lie, and a table that had lost its ranges would bring deleted keys back. `TestADamagedFooterCostsTheCopyThatIsSetAsideNoKeys` is expected to fail.

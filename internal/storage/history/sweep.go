@@ -2,6 +2,7 @@ package history
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -13,6 +14,8 @@ type Sweep struct {
 	Marks Marks
 	Pacer Pacer
 	Tally Tally
+	// Rescuing has VisitAll pass over damaged entries. It ends without an error where it cannot find the next.
+	Rescuing bool
 
 	file    *File
 	offset  int64 // of the buffer
@@ -103,13 +106,20 @@ func (s *Sweep) Next(f *File, offset int64) (Entry, error) {
 
 // VisitAll is Visit for every entry, marked or not.
 func (s *Sweep) VisitAll(f *File, offset int64, visit func(at Pointer, key, value []byte) bool) error {
-	return s.each(f, offset, func(at Pointer, raw []byte) (bool, error) {
+	return s.excuse(s.each(f, offset, func(at Pointer, raw []byte) (bool, error) {
 		if at.Address == f.Dictionary.Address {
 			return true, nil
 		}
 		key, value, err := s.decoder.Decode(f, at, raw)
-		return err == nil && visit(at, key, value), err
-	})
+		return err != nil || visit(at, key, value), s.excuse(err)
+	}))
+}
+
+func (s *Sweep) excuse(err error) error {
+	if s.Rescuing && errors.Is(err, ErrDamaged) {
+		return nil
+	}
+	return err
 }
 
 // Locate visits the places of all a file's entries, and checks only their number.

@@ -9,8 +9,13 @@ import (
 // probeBytes of a key are searched for the end of some damage.
 const probeBytes = 128
 
-// SkipDamage returns a view whose iterators go on behind damage. The base has had no write since it was pinned.
-func SkipDamage(view Pinned, of Base) Pinned { return skipping{view, of} }
+// SkipDamage restores the indexes that it can, and returns a view whose iterators go on behind damage. The base has had no write since it was pinned.
+func SkipDamage(view Pinned, of Base) Pinned {
+	if tables, ok := of.(*Pebble); ok {
+		tables.mendIndexes()
+	}
+	return skipping{view, of}
+}
 
 type skipping struct {
 	Pinned

@@ -182,9 +182,12 @@ func (s *Set) Get(key []byte) (stored []byte, err error) {
 // visit returns false. The key and the value are valid only during the call.
 func (s *Set) Visit(sweep *history.Sweep, address uint64, nowMillis int64, visit func(address uint64, key, value []byte) bool) error {
 	from, more, err := history.Pointer{Address: address}, true, s.damage
+	if sweep.Rescuing {
+		err = nil
+	}
 	for i := 0; i < len(s.files) && more && err == nil; i++ {
 		var offset int64
-		if f := &s.files[i]; f.Number < from.File() || f.Expires <= nowMillis {
+		if f := &s.files[i]; f.Number < from.File() || f.Expires <= nowMillis || s.Find(f.Number) == nil {
 			continue
 		} else if f.Number == from.File() {
 			offset = from.Offset()

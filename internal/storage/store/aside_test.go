@@ -3,14 +3,17 @@ package store
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/storage/lsm"
+	"github.com/homestead-db/homestead/internal/storage/once"
 )
 
 // Each damage is to the first thing of its kind that a copy reads.
@@ -63,14 +66,19 @@ func setAsideDamaged(disk *vfs.MemFS, text string) content {
 }
 
 func setAside(disk *vfs.MemFS) content {
+	sh := openSetAside(disk)
+	defer func() { check(sh.store.Close()) }()
+	return must(dump(sh))
+}
+
+// openSetAside has a shard set its data aside, and opens that copy.
+func openSetAside(disk *vfs.MemFS) *Bank {
 	sh := openTestShard(disk)
 	check(sh.Apply(appendPut(nil, testSlots.First, Records, []byte("unsaved"), []byte("yes"))))
 	check(sh.Quarantine([]byte("meta")).Write())
 	dir := sh.store.GivenUp()[0] + "/" + volumeName(testSlots.First)
 	check(sh.store.Close())
-	sh = openTestShard(folderOf(disk, dir).disk())
-	defer func() { check(sh.store.Close()) }()
-	return must(dump(sh))
+	return openTestShard(folderOf(disk, dir).disk())
 }
 
 func scrambled(space Space, i int) string {
@@ -226,5 +234,64 @@ func TestTheCopyThatIsSetAsideHasWhatCanBeReadAndNothingOld(t *testing.T) {
 	}
 	if partial < 3 {
 		t.Errorf("only %d copies met damage", partial)
+	}
+}
+
+// The tables are checkpoints or merged, and small or with two levels of index. Each but the last has some block of its index erased.
+func TestADamagedIndexCostsTheCopyThatIsSetAsideNoKeys(t *testing.T) {
+	kinds := map[string]bool{}
+	for seed := range uint64(10) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		disk, want := layeredDisk(t, random)
+		if seed < 2 {
+			disk, want = diskOfTables(upTo(40_000), upTo(10))
+		}
+		sh := openTestShard(disk)
+		if seed == 0 { // no merge starts before a checkpoint
+			check(errors.Join(sh.Freeze([]byte("meta")).Write(), sh.index().Compact(t.Context(), lsm.SpanOfBanks(0, 1))))
+		}
+		tables := filesIn(disk, testVolume, "*"+lsm.TableSuffix)
+		check(errors.Join(sh.Freeze([]byte("meta")).Write(), sh.store.Close()))
+		for _, name := range filesIn(disk, testVolume, "*"+lsm.TableSuffix) {
+			if !slices.Contains(tables, name) {
+				continue
+			}
+			table := must(sstable.NewReader(t.Context(), must(sstable.NewSimpleReadable(must(disk.Open(name)))), sstable.ReaderOptions{}))
+			layout := must(table.Layout())
+			kinds[fmt.Sprint(layout.Format, len(layout.Index) > 1)], kinds[fmt.Sprint("drops ", layout.RangeDel.Length > 0)] = true, true
+			index, file := layout.Index[random.IntN(len(layout.Index))], must(disk.OpenReadWrite(name, ""))
+			must(file.WriteAt(make([]byte, index.Length), int64(index.Offset)))
+			check(errors.Join(table.Close(), file.Close()))
+		}
+		if got := setAside(disk); !maps.Equal(got, want) {
+			t.Errorf("seed %d: the copy has %d keys of %d, or other values", seed, len(got), len(want))
+		}
+	}
+	if len(kinds) < 6 {
+		t.Errorf("the only kinds of table were %v", kinds)
+	}
+}
+
+func TestADamagedOutcomeCostsTheCopyThatIsSetAsideNoOthers(t *testing.T) {
+	const ids = 100
+	disk, _ := diskOfTables(upTo(1))
+	sh := openTestShard(disk)
+	for i := range ids {
+		outcome := once.Outcome{Deadline: 1 << 50, RESP2: []byte(scrambled(Outcomes, i))}
+		check(sh.Apply(appendPut(nil, testSlots.First, Outcomes, fmt.Append(nil, i), outcome.Append(nil))))
+	}
+	check(errors.Join(sh.Freeze([]byte("meta")).Write(), sh.store.Close()))
+	flipBit(disk, filesIn(disk, testVolume, "*"), scrambled(Outcomes, ids/2)[50:70])
+	sh, kept := openSetAside(disk), 0
+	for i := range ids {
+		var tx Tx
+		var value []byte
+		if sh.Read(&tx, testSlots.First, func() { value = keptGet(&tx, Outcomes, fmt.Append(nil, i)) }) == nil && value != nil {
+			kept++
+		}
+	}
+	check(sh.store.Close())
+	if kept != ids-1 {
+		t.Errorf("it has %d of %d", kept, ids)
 	}
 }

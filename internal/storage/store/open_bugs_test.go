@@ -32,13 +32,13 @@ func TestATableOfFormat4ThatDecaysWhileOpenFailsNoCheckpoint(t *testing.T) {
 	}
 }
 
-func TestADamagedIndexCostsTheCopyThatIsSetAsideNoKeys(t *testing.T) {
+func TestADamagedFooterCostsTheCopyThatIsSetAsideNoKeys(t *testing.T) {
 	disk, want := diskOfTables(upTo(100)[1:], []int{0, 100}, nil)
 	name := filesIn(disk, testVolume, "*"+lsm.TableSuffix)[1]
 	table := must(sstable.NewReader(t.Context(), must(sstable.NewSimpleReadable(must(disk.Open(name)))), sstable.ReaderOptions{}))
-	index := must(table.Layout()).Index[0]
+	footer := must(table.Layout()).Footer
 	check(table.Close())
-	must(must(disk.OpenReadWrite(name, "")).WriteAt(make([]byte, index.Length), int64(index.Offset)))
+	must(must(disk.OpenReadWrite(name, "")).WriteAt(make([]byte, footer.Length), int64(footer.Offset)))
 	got := setAside(disk)
 	knownbug.Expect(t, "damage-cut-short-what-was-set-aside", func(t testing.TB) {
 		if lost := len(want) - len(got); lost > 0 {

@@ -11,7 +11,7 @@ import (
 const rescuedValues = 16
 
 // A rescue reads what is left of a damaged snapshot. It leaves out damaged entries of history files, the rest of
-// a damaged object, the outcomes from the first damaged one on, and the keys whose newest value may be in a damaged block.
+// a damaged object, damaged outcomes, and the keys whose newest value may be in a damaged block.
 type rescue struct{ *Snapshot }
 
 // rescue takes over a snapshot that has a base, and no other user.
@@ -20,7 +20,7 @@ func (sn *Snapshot) rescue() rescue {
 	p.rewind()
 	p.Pinned = lsm.SkipDamage(p.Pinned, sn.base.shard.index())
 	sn.misfits = new(misfits) // a patch of a value that is left out is none
-	sn.sweep.Marks = history.Marks{}
+	sn.sweep.Marks, sn.sweep.Rescuing = history.Marks{}, true
 	return rescue{sn}
 }
 
@@ -31,8 +31,7 @@ func (r rescue) chunk(cursor []byte, maxBytes int) (effects, next []byte, err er
 		effects, next, err = r.readKeys(cursor, maxBytes)
 		return withoutMarkers(effects), next, err
 	case cursor[0] == outcomesStage:
-		effects, next, err = r.readOutcomes(nil, cursor, maxBytes)
-		return effects, next, lsm.UnlessDamage(err)
+		return r.readOutcomes(nil, cursor, maxBytes)
 	case cursor[0] == filesStage:
 		effects, next, err = r.readFiles(nil, cursor, maxBytes)
 		if flaw, confined := errors.AsType[*history.Flaw](err); confined {
