@@ -565,7 +565,7 @@ func (s *past) drawEpisode() {
 		}
 	}
 	if s.chance(0.3) {
-		s.drawOrder(pick(s.random, copies, (*process).emptied))
+		pick(s.random, s.drawOrder, s.drawOrder, s.drawOrderOnOldMachines)(pick(s.random, copies, (*process).emptied))
 		return
 	}
 	if s.chance(0.5) {
@@ -634,8 +634,21 @@ func (s *past) drawOrder(instead func(*process) site) {
 	s.await(recoveryTime, s.unplaced)
 	if s.settle(); s.regions > 2 && s.chance(0.5) {
 		s.returnRegion(old, s.nodesIn(usEast))
-		return
+	} else {
+		s.returnFolders(old)
 	}
+}
+
+// drawOrderOnOldMachines puts each folder back with the machine and the note that it had.
+func (s *past) drawOrderOnOldMachines(instead func(*process) site) {
+	old := s.giveUp(instead)
+	s.await(recoveryTime, s.unplaced)
+	s.settle()
+	s.returnFolders(old)
+}
+
+// returnFolders starts one node in each of some regions on a folder that was given up.
+func (s *past) returnFolders(old func(*process) site) {
 	var back []*process
 	for region := range topology.Region(1 + s.random.IntN(s.regions)) {
 		voters := s.shuffled(s.voters(region))
