@@ -10,8 +10,10 @@
 
 **Fix.** A user from another cluster's backup passes if the counter here equals the backup's, which is a date and so no coincidence. Without a counter here they pass only if they have no key at all. Their home tests that in the write that restores them.
 
-An import could carry the counters instead. But that needs the `admin` right, and does nothing for keys that came by an export, or by v0.7.0's import.
+A model that tested this found two faults. A buyer who had sent their last key passed for new, so an import from a running Homestead now carries the counters too. And a killed restore's own keys were taken for imported ones, so that the same command could not finish the user. A user who is fenced now passes.
 
-**Cost.** To replace another cluster's user who has never had a send takes `--break-sends`, even if they came by a whole restore. A user who is new needs no flag, with or without `--replace`.
+**What is left.** An export, `--keys-only` and v0.7.0's import carry no counters. A user who had no key left then has no trace in the cluster, just like one who is new. Only refusing every new user would stop them. `TestAUserWhoHasSentTheirLastKeyIsKnownAfterAnExport` is expected to fail.
 
-**Tests.** `TestRestoringOneUserKeepsTheTotalOfTheirSends`, `TestAUserWhoseSendsHaveArrivedMayBeNewToACluster`, and `restore/other_cluster_restore_refunds_a_buyer.py`, also with `--first`.
+**Cost.** To replace another cluster's user who has never had a send takes `--break-sends`, even if they came by a whole restore. An import from a source that has had a send needs the `admin` right in the cluster. A user who is new needs no flag, with or without `--replace`.
+
+**Tests.** `TestRestoringOneUserKeepsTheTotalOfTheirSends`, `TestAUserWhoseSendsHaveArrivedMayBeNewToACluster`, and `restore/other_cluster_restore_refunds_a_buyer.py`, also with `--first`. The later two have `TestAnImportFromHomesteadTakesWaitingSendsAndOnceIDs`, `restore/restore_refunds_a_buyer_without_keys.py` and `restore/killed_restore_of_a_new_user_cannot_be_finished.py`.

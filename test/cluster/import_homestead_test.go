@@ -23,6 +23,10 @@ func TestAnImportFromHomesteadTakesWaitingSendsAndOnceIDs(t *testing.T) {
 	for range 10 { // each of which puts off the deadline of the next id
 		old.surely(usWest, "HS.ERASE", "{ann}")
 	}
+	url := "file://" + t.TempDir()
+	old.surely(usWest, "SET", "{eve}", "ticket")
+	old.expectTool(true, "has every write", "backup", "create", "--to", url, "--addr", old.addr(usWest))
+	old.surely(usWest, "HS.DO", "{eve}", "ONCE", "gift", "RUN", 2, "DEL", "{eve}", 4, "HS.SEND", "SET", "{friend}", "ticket")
 	old.surely(usWest, order...)
 	old.surely(usWest, "HS.DO", "cart:42", "ONCE", "add", "RUN", 2, "INCR", "cart:42")
 	old.surely(usWest, "HS.DO", "{cart:43}", "ONCE", "add", "RUN", 2, "INCR", "{cart:43}")
@@ -53,6 +57,7 @@ func TestAnImportFromHomesteadTakesWaitingSendsAndOnceIDs(t *testing.T) {
 			t.Errorf("an order that is repeated after the import gives %s", got)
 		}
 		w.expectAll(usWest, "strong", 5, "{bob}")
+		w.expectTool(false, "add --break-sends", "restore", "--from", url, "--addr", w.addr(usWest), "--partition", "eve", "--other-cluster")
 	}
 	for user := range 8 {
 		if got := fmt.Sprint(w.surely(usWest, charge(fmt.Sprintf("wallet:{%d}", user))...)); !strings.HasSuffix(got, "[1]]") {

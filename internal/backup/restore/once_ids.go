@@ -20,7 +20,7 @@ import (
 	"github.com/homestead-db/homestead/internal/transfer/load"
 )
 
-// An Import is the part of one from a running cluster that is in no key: the ONCE ids, and the sends that are under way.
+// An Import is the part of one from a running cluster that is in no key: the ONCE ids, the counters of sends, and the sends that are under way.
 type Import struct {
 	From redis.Options
 	To   *load.Server
@@ -43,8 +43,8 @@ func (m *Import) Check(ctx context.Context) error {
 	} else if !redis.HasErrorPrefix(refusal, "NOPERM") {
 		return refusal
 	}
-	return m.each(ctx, func(u *user) error { // as a source without ids takes no right in the cluster
-		if len(u.Writes) > 0 {
+	return m.each(ctx, func(u *user) error { // as a source without ids or sends takes no right in the cluster
+		if len(u.Writes)+len(u.Counter) > 0 {
 			return refusal
 		}
 		return nil
@@ -62,7 +62,7 @@ func (m *Import) CountSenders(ctx context.Context) (senders int, err error) {
 	return senders, err
 }
 
-// CopyOnceIDs gives the cluster those of the source. It fails if a send is under way.
+// CopyOnceIDs gives the cluster those of the source, and its counters of sends, by which a restore from the source's backup knows later ones. It fails if a send is under way.
 func (m *Import) CopyOnceIDs(ctx context.Context) error {
 	loader := m.To.NewLoader(ctx)
 	put := func(u *user) error {
@@ -82,6 +82,9 @@ func (m *Import) CopyOnceIDs(ctx context.Context) error {
 			for i := range u.Writes {
 				u.Writes[i].Value = outcomes.Redacted(u.Writes[i].Value)
 			}
+		}
+		if u.Counter != nil {
+			u.Writes = append(u.Writes, command.CounterWrite(u.name, u.Counter))
 		}
 		return put(u)
 	}, func(u *user) error {

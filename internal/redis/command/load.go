@@ -41,7 +41,7 @@ const (
 	LoadInherit = "inherit"
 	// LoadCounter fails if the partition has made or run a send since a Load had its Counter.
 	LoadCounter = "counter"
-	// LoadCounterIfAny is LoadCounter for another cluster's backup. A partition that has had no send in this one passes only if it has no key.
+	// LoadCounterIfAny is LoadCounter for another cluster's backup. A partition that has had no send in this one passes only if it has no key, or is fenced.
 	LoadCounterIfAny = "counter-if-any"
 )
 
@@ -242,7 +242,7 @@ type Load struct {
 func Loadable(effects, pattern []byte, nowMillis int64) (l Load) {
 	members, lost := map[uint64][]store.Write{}, func(w store.Write) bool { return store.Unfit(w.Value) }
 	for w := range store.Writes(effects) {
-		if w.Space == store.Members && bytes.HasPrefix(w.Key, []byte(counterPrefix)) {
+		if isCounter(w) {
 			l.Counter = w.Value
 		} else if w.Space == store.Members && bytes.HasPrefix(w.Key, []byte(outboxPrefix)) {
 			l.Sending = true

@@ -323,19 +323,33 @@ func DigestOfSends(effects []byte) (digest uint64) {
 	return digest
 }
 
-// loadCounter believes a missing counter of another cluster's user only if they have no key either. An import brings keys, and none of the sends behind them.
+// loadCounter believes a missing counter of another cluster's user only if they have no key either, as keys may have come without the sends behind them.
+// Those behind a fence are a restore's, which has passed this test.
 func (r *Runner) loadCounter(counter []byte, own bool) error {
 	stored, found := r.load(store.Members, r.ownKey(counterPrefix))
-	if compared := found || own; compared && !bytes.Equal(stored, counter) || !compared && len(r.partitionKeys(0)) > 0 {
+	if compared := found || own; compared && !bytes.Equal(stored, counter) || !compared && r.report.Fence == 0 && len(r.partitionKeys(0)) > 0 {
 		return errLoadSends
 	}
 	return r.ok()
 }
 
-// loadOfSends stores such a write for a whole restore.
+// CounterWrite returns the one that stores a Load's Counter.
+func CounterWrite(name, counter []byte) store.Write {
+	return store.Write{Slot: partition.Slot(name), Space: store.Members, Key: append([]byte(counterPrefix), name...), Value: counter}
+}
+
+func isCounter(w store.Write) bool {
+	return w.Space == store.Members && bytes.HasPrefix(w.Key, []byte(counterPrefix))
+}
+
+// loadOfSends stores such a write for a whole restore, or a counter for an import. That leaves one alone that is in use.
 func (r *Runner) loadOfSends(w store.Write) error {
 	if name, _ := Owner(w.Slot, w.Space, w.Key); !bytes.Equal(name, r.env.Partition) {
 		return errLoadMalformed
+	} else if isCounter(w) && !r.env.Fenced {
+		if _, found := r.load(w.Space, w.Key); found {
+			return nil
+		}
 	}
 	if bytes.HasPrefix(w.Key, []byte(outboxPrefix)) {
 		var s event.Send

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/lab/knownbug"
 	"github.com/homestead-db/homestead/internal/redis/event"
 	"github.com/homestead-db/homestead/internal/storage/store"
 )
@@ -109,10 +110,30 @@ func TestAUserWhoseSendsHaveArrivedMayBeNewToACluster(t *testing.T) {
 	if fresh.check("set {p} imported", "+OK"); passes(LoadCounterIfAny) {
 		t.Error("a user passes whose keys have come without their sends")
 	}
+	fresh.step(program(Atomic, "hs.load {p} 3 0 fence *"))
+	if reply, _ := fresh.step(program(Atomic, "hs.load {p} 0 0 "+LoadCounterIfAny+" any; hs.load {p} 3 0 unfence -")); !strings.HasPrefix(reply, "*2") {
+		t.Errorf("a user whom a restore has left half written gives %q", reply)
+	}
 	fresh.check("del {p}", ":1")
 	if fresh.expect(program(Atomic, "hs.send incr {q}"), "*1 +OK"); passes(LoadCounterIfAny) {
 		t.Error("a later send passes")
 	}
+}
+
+func TestAnImportedCounterReplacesNoneThatIsInUse(t *testing.T) {
+	h := newHome(t)
+	for _, counter := range []string{"first", "second"} {
+		h.words("HS.LOAD", "{p}", "0", "0", LoadPut, store.AppendPut(nil, CounterWrite(h.env.Partition, []byte(counter))))
+		h.check("hs.load {p} 0 0 counter first", "+OK")
+	}
+}
+
+func TestAUserWhoHasSentTheirLastKeyIsKnownAfterAnExport(t *testing.T) {
+	moved := newHome(t) // to which a file has brought nothing of theirs
+	knownbug.Expect(t, "restore-after-an-import-refunds-a-buyer", func(t testing.TB) {
+		moved.TB = t
+		moved.check("hs.load {p} 0 0 "+LoadCounterIfAny+" earlier", "-"+LoadSendsCode+" …")
+	})
 }
 
 func TestPurgesThatCrossFailNoSend(t *testing.T) {
