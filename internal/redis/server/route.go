@@ -112,6 +112,8 @@ type routing struct {
 	epochs       redirect.Epochs
 
 	tryAt time.Duration
+	// followedBytes of its input reach into a name that mayFollow has found.
+	followedBytes uint64
 	// overlaps says that it has sent a request while an earlier one for that slot was under way.
 	overlaps bool
 }
@@ -406,10 +408,33 @@ func mayWrite(args [][]byte) bool {
 	})
 }
 
-// mayFollow reports whether the input behind the running request may name a partition.
+// mayFollow reports whether the input behind the running request may name a partition. Having found one, it says
+// so of all requests up to there, or a pipeline would take the square of its length.
 func (c *conn) mayFollow(name []byte) bool {
-	behind, known := c.inputBehind()
-	return !known || bytes.Contains(behind, name)
+	r := c.routing
+	if r.ranBytes < r.followedBytes || c.backlog.bytes > maxSearchedBytes {
+		return true
+	}
+	offset := r.ranBytes
+	foundIn := func(input []byte) bool {
+		i := bytes.Index(input, name)
+		if i >= 0 {
+			r.followedBytes = offset + uint64(i) + 1
+		}
+		offset += uint64(len(input))
+		return i >= 0
+	}
+	if foundIn(c.work.batch.behind) {
+		return true
+	}
+	for _, a := range c.backlog.arrivals.All() {
+		if foundIn(a.bytes) {
+			return true
+		}
+	}
+	behind, _ := c.inputBehind() // as two arrivals may share the name
+	offset = r.ranBytes
+	return foundIn(behind)
 }
 
 // inputBehind returns what has been read behind the running request, unless that is too much.

@@ -287,3 +287,24 @@ func TestASlotMapIsEncodedOnceForEachLayout(t *testing.T) {
 	r.backend.turn(0, 2, 2, topology.Settled)
 	r.dial().play(`CLUSTER SLOTS -> [[0 15 ["127.0.0.1" 12 …`)
 }
+
+// Each request of a pipeline for another node's slot asks this, and late replies make its client send it all again.
+func TestAPipelineIsSearchedOnlyOnceForWhatFollows(t *testing.T) {
+	c := &conn{routing: new(routing), work: borrowWorkspace()}
+	for _, input := range []string{"INCR a", "nn INCR bob"} {
+		c.backlog.add([]byte(input), 0)
+	}
+	if !c.mayFollow([]byte("ann")) {
+		t.Error("a name that two arrivals share is missed")
+	}
+	bob := []byte("bob")
+	if copies := testing.AllocsPerRun(1, func() { *c.routing = routing{}; c.mayFollow(bob) }); copies > 0 {
+		t.Errorf("a search makes %v copies", copies)
+	}
+	if c.routing.ranBytes = uint64(len("INCR ann INCR ")); !c.mayFollow([]byte("eve")) {
+		t.Error("it searches again before the request that it has found")
+	}
+	if c.routing.ranBytes++; c.mayFollow([]byte("eve")) {
+		t.Error("it never searches again")
+	}
+}
