@@ -24,6 +24,8 @@ The fifth trusted a server's earlier replication id. A primary with a replica wr
 
 The sixth stopped only if most copies differed, so it followed a source back to any snapshot in which most keys were the same. No share of the keys is small enough to lose, and all such counts are gone.
 
+The seventh judged each primary of a cluster by its own history. A model that tested it let `valkey-cli --cluster fix` give a dead primary's slots to the others, and the import deleted those copies (`import_deletes_a_dead_primarys_copies.py`). Now every key is read first if any earlier primary has no successor, and an offset vouches only for a successor with the same slots. A primary that was emptied on purpose looks the same, so an import needs the operator's word after that too, if the source is being written to.
+
 It also knew a Homestead by its fingerprint, which a new founding keeps (`refounded_source_deletes_the_copies.py`). Now each survey passes a session token to every shard, and `BADTOKEN` makes the source another server. At first the state file lacked the token, so a resumed import deleted the copies that a restored source lacked (`resumed_import_trusts_a_refounded_source.py`). Now the token is the source's id. `TestAHomesteadThatRefusesItsTokenIsAnotherServer` and `TestAnImportKnowsItsSource` show these two.
 
 That survey at first read a random key, which shut out users with patterns again. `user_with_patterns_cannot_import.py` showed it.

@@ -15,6 +15,8 @@ A new run then knew only the replicas that it saw. Now the state file has those 
 - It has answered `PSYNC`, and still has its backlog, which it keeps for an hour. `redis-cli --rdb` sends `SYNC`, and so does not count.
 - A Sentinel is subscribed to it, and it has not been made the primary since it started. That covers a primary that has just restarted. Sentinels reconnect within a second, so a first run waits until such a server is 3 s old.
 
+A model that tested this stopped the new primary just after the import had seen it, and it then passed for a replica that had ended (`import_forgets_a_promotion_that_it_saw.py`). Now a promotion is remembered, in the state file too, until that server shows the source's history again.
+
 **The cost.** A replica that is split off on purpose, or whose machine is gone, stops the import until the operator gives `--accept-lost-replicas`. So does a Sentinel that watches a lone server.
 
 **What is left.** Two failovers from before the first run leave no trace on the old primary:

@@ -65,13 +65,14 @@ func TestAnImportCutsOverOnlyFromThePrimary(t *testing.T) {
 	syncAtOnce := []string{"--repl-diskless-sync-delay", "0"}
 
 	w.runMove("one that has crashed and restarted is not, once its replica is promoted", func(m *move) {
-		replica, doubts := m.addReplica(), m.doubts()
+		replica, doubts, later := m.addReplica(), m.doubts(), m.doubts()
 		m.expectDoubt(doubts, "")
+		m.expectDoubt(later, "")
 		m.promote(replica, 0)
 		m.source.Restart(m)
 		m.expectDoubt(doubts, "has become a primary")
 		_ = replica.ShutdownNoSave(m.Context()) // which has no reply
-		m.expectDoubt(doubts, "may have become a primary")
+		m.expectDoubt(later, "may have become a primary")
 	}, syncAtOnce...)
 
 	w.runMove("one whose replica has only ended is", func(m *move) {
@@ -98,6 +99,22 @@ func TestAnImportCutsOverOnlyFromThePrimary(t *testing.T) {
 		run.kill()
 		m.follow("--accept-lost-replicas").kill()
 		m.start().expect(true, equals)
+	}, syncAtOnce...)
+
+	w.runMove("a promotion is remembered once the new primary has ended", func(m *move) {
+		replica, doubts := m.addReplica(), m.doubts()
+		m.there("SET", "remembered", 1)
+		run := m.follow()
+		m.expectDoubt(doubts, "")
+		m.promote(replica, 0)
+		m.expectDoubt(doubts, "has become a primary")
+		run.await("has become a primary")
+		run.kill()
+		_ = replica.ShutdownNoSave(m.Context()) // which has no reply
+		run = m.start()
+		run.await("has become a primary")
+		run.kill()
+		m.expectDoubt(doubts, "has become a primary")
 	}, syncAtOnce...)
 
 	w.runMove("a replica was lost before the import began", func(m *move) {
@@ -203,6 +220,22 @@ func TestAnImportNeverFollowsItsSourceBack(t *testing.T) {
 		m.start().expect(false, mayHaveGoneBack)
 		m.expectHere("new", "GET", "behind:unreplicated")
 	}, "--repl-diskless-sync-delay", "0")
+
+	w.runMove("to a cluster that has given a dead primary's slots to another", func(m *move) {
+		const key = "in the dead one"
+		dead, slot := valkeytest.Start(m, "--cluster-enabled", "yes"), m.source.ClusterKeySlot(m.Context(), key).Val()
+		m.there("CLUSTER", "ADDSLOTSRANGE", 0, slot-1, slot+1, 16383)
+		m.must(dead.ClusterAddSlots(m.Context(), int(slot)).Err())
+		m.meet(dead)
+		m.awaitText("OK", dead, "SET", key, 1)
+		m.follow().kill()
+		name := dead.Do(m.Context(), "CLUSTER", "MYID").Val()
+		_ = dead.ShutdownNoSave(m.Context()) // which has no reply
+		m.there("CLUSTER", "FORGET", name)
+		m.there("CLUSTER", "ADDSLOTS", slot)
+		m.start().expect(false, mayHaveGoneBack)
+		m.expectHere(1, "GET", key)
+	}, "--cluster-enabled", "yes")
 
 	w.runMove("but it goes on with one that had everything, whatever has changed since", func(m *move) {
 		replica := m.addReplica()

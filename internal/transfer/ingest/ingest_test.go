@@ -129,7 +129,7 @@ func TestALedgerDoesNotGrowWithEveryChange(t *testing.T) {
 	if l, err = openLedger(path, "job"); err != nil {
 		t.Fatal(err)
 	}
-	if l.records != 3 || !l.visit([]byte("hot")).covers(2*spareRecords-1) || !l.visit([]byte("late")).covers(7) || !l.hasPartition([]byte("p")) || l.close() != nil {
+	if l.records != 4 || !l.visit([]byte("hot")).covers(2*spareRecords-1) || !l.visit([]byte("late")).covers(7) || !l.hasPartition([]byte("p")) || l.close() != nil {
 		t.Errorf("its %d records give %v and %v", l.records, l.keys, l.notes)
 	}
 }

@@ -62,6 +62,8 @@ type ledger struct {
 	walk  uint32
 	// histories has the hashes of the source's present ids, each with an offset beyond which nothing has been copied.
 	histories map[uint64]int64
+	// parts counts those that the ids are of.
+	parts int
 	// memory is that of the source's parts. Each byte has a record, with its place for a hash.
 	memory []byte
 }
@@ -79,7 +81,7 @@ const ledgerPrefix = "homestead import 2 "
 // A record is one of these bytes, a hash and a claim.
 const (
 	keyRecord, noteRecord, memoryRecord, finishRecord = 'k', 'n', 't', 'f'
-	historyRecord, formerHistoryRecord                = 'h', 'x'
+	historyRecord, formerHistoryRecord, partsRecord   = 'h', 'x', 'p'
 	recordBytes                                       = 1 + 5*8
 )
 
@@ -143,6 +145,8 @@ func (l *ledger) apply(kind byte, hash uint64, c claim) {
 		l.histories[hash] = c.until
 	case kind == formerHistoryRecord:
 		delete(l.histories, hash)
+	case kind == partsRecord:
+		l.parts = int(hash)
 	case kind == memoryRecord:
 		l.memory = append(l.memory[:min(hash, uint64(len(l.memory)))], byte(c.after))
 	case kind == finishRecord:
@@ -198,6 +202,7 @@ func (l *ledger) compact() error {
 	for hash, offset := range l.histories {
 		content = appendRecord(content, historyRecord, hash, claim{until: offset})
 	}
+	content = appendRecord(content, partsRecord, uint64(l.parts), claim{})
 	for i, b := range l.memory {
 		content = appendRecord(content, memoryRecord, uint64(i), claim{after: uint64(b)})
 	}
@@ -324,17 +329,41 @@ func (l *ledger) noteSource(parts []*load.Part) {
 				l.record(historyRecord, hash, claim{until: part.Offset})
 			}
 		}
-		if part.Memory != string(l.memory) {
-			for i := range len(part.Memory) {
-				l.record(memoryRecord, uint64(i), claim{after: uint64(part.Memory[i])})
-			}
-		}
+		l.recordMemory(part.Memory)
+	}
+	if len(parts) != l.parts {
+		l.record(partsRecord, uint64(len(parts)), claim{})
 	}
 	for hash := range l.histories {
 		if !present[hash] {
 			l.record(formerHistoryRecord, hash, claim{})
 		}
 	}
+}
+
+func (l *ledger) noteMemory(memory string) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.recordMemory(memory)
+}
+
+func (l *ledger) recordMemory(memory string) {
+	if memory != string(l.memory) {
+		for i := range len(memory) {
+			l.record(memoryRecord, uint64(i), claim{after: uint64(memory[i])})
+		}
+	}
+}
+
+// strangers returns the parts that may lack some of what the import has copied. If an earlier one has no successor, any may have its slots.
+func (l *ledger) strangers(parts []*load.Part) []*load.Part {
+	strangers := slices.DeleteFunc(slices.Clone(parts), l.continues)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(parts)-len(strangers) < l.parts {
+		return parts
+	}
+	return strangers
 }
 
 // continues reports whether a part is known to have every write that the import has copied from its history.

@@ -32,7 +32,7 @@ type pass struct {
 
 func (j *job) beginPass(ctx context.Context) (p *pass, err error) {
 	p = &pass{job: j}
-	if p.parts, err = j.source.survey(ctx, j.waiting("the source")); err != nil {
+	if p.parts, err = j.survey(ctx); err != nil {
 		return nil, err
 	}
 	if p.clusterParts, err = j.Cluster.Survey(ctx, j.waiting("the cluster")); err != nil {
@@ -44,6 +44,18 @@ func (j *job) beginPass(ctx context.Context) (p *pass, err error) {
 			(time.Duration(lead) * time.Millisecond).Round(time.Second/10))
 	}
 	return p, nil
+}
+
+// survey returns the source's parts, once those can be trusted. A later run learns what made it wait.
+func (j *job) survey(ctx context.Context) ([]*load.Part, error) {
+	waiting := j.waiting("the source")
+	return j.source.survey(ctx, func(cause error) {
+		if doubt, ok := errors.AsType[load.Doubt](cause); ok {
+			j.ledger.noteMemory(doubt.Memory)
+			cause = errors.Join(cause, j.storeNotes())
+		}
+		waiting(cause)
+	})
 }
 
 func (j *job) lead() int64 {
@@ -66,7 +78,7 @@ func (j *job) waiting(what string) func(error) {
 
 // resurvey returns the source's parts, once those can be trusted, unless the pass has been disturbed.
 func (p *pass) resurvey(ctx context.Context) ([]*load.Part, error) {
-	parts, err := p.source.survey(ctx, p.waiting("the source"))
+	parts, err := p.survey(ctx)
 	if err == nil && (p.changed.Load() || !load.Same(parts, p.parts)) {
 		p.changed.Store(true)
 		return nil, disturbance{load.ErrChanged}

@@ -13,7 +13,7 @@ import (
 // anything of theirs is written. A key that differs there may be newer than its copy, or the cluster may have the only
 // one of its latest value, and nothing tells which.
 func (p *pass) vet(ctx context.Context) error {
-	strangers := slices.DeleteFunc(slices.Clone(p.parts), p.ledger.continues)
+	strangers := p.ledger.strangers(p.parts)
 	var differing set[string]
 	if len(strangers) > 0 && !p.AcceptRestart && !p.ledger.empty() {
 		p.crew = startCrew(ctx, p.read, func(_ context.Context, readings []*reading) error {
@@ -28,7 +28,7 @@ func (p *pass) vet(ctx context.Context) error {
 		}
 	}
 	if differing.size() > 0 {
-		return fmt.Errorf("the source has restarted or is another server, and may have gone back to older data. It differs in %s from what this import copied, which stays in the cluster: %s\n"+
+		return fmt.Errorf("the source has restarted or is another server, or has lost a primary, and may have gone back to older data. It differs in %s from what this import copied, which stays in the cluster: %s\n"+
 			"If it has kept its data, run the command once with --accept-restart. Otherwise give it its data back, or delete %s to begin a new import, which leaves the copies alone",
 			progress.Keys(differing.size()), examples(differing.all()), p.State)
 	}
@@ -38,10 +38,16 @@ func (p *pass) vet(ctx context.Context) error {
 
 // noteSource stores a survey for the passes and runs to come.
 func (p *pass) noteSource(parts []*load.Part) error {
-	if p.ledger.noteSource(parts); p.CheckOnly || p.ledger.empty() {
+	p.ledger.noteSource(parts)
+	return p.storeNotes()
+}
+
+// storeNotes leaves no file behind an import that has written nothing.
+func (j *job) storeNotes() error {
+	if j.CheckOnly || j.ledger.empty() {
 		return nil
 	}
-	return p.ledger.flush()
+	return j.ledger.flush()
 }
 
 // mayUndo reports whether a task could take back something that the import has written.

@@ -20,7 +20,7 @@ import (
 // only later. So the primary counts as one only while each that it has had is accounted for.
 type successors struct {
 	mu sync.Mutex
-	// Seen has, for each address, the run_id of the primary that last listed it, or else excused.
+	// Seen has, for each address, the run_id of the primary that last listed it, or else one of the words below.
 	Seen map[string]string
 	// Accounted is the primary's count of syncs when it last had a replica, or when the operator excused those that it had lost.
 	Accounted string
@@ -28,7 +28,16 @@ type successors struct {
 	excusing bool
 }
 
-const excused = "excused"
+const excused, promoted = "excused", "promoted"
+
+// A Doubt says why a standalone server may not be the primary, or in sync with it. Memory is as a Part's.
+type Doubt struct {
+	error
+	Memory string
+}
+
+// Unwrap returns the cause.
+func (d Doubt) Unwrap() error { return d.error }
 
 // AcceptLostReplicas has the next Survey pass over those that the primary has lost by then.
 func (s *Server) AcceptLostReplicas() { s.successors.excusing = true }
@@ -61,7 +70,7 @@ func (s *successors) requireNone(ctx context.Context, o redis.Options, primary m
 	}
 	syncs, linked := primary["run_id"]+calls(primary, "psync"), map[string]bool{}
 	for addr, heard := range listedReplicas(primary) {
-		if linked[addr], s.Accounted = heard, syncs; heard || s.Seen[addr] != excused {
+		if linked[addr], s.Accounted = heard, syncs; heard || s.Seen[addr] != excused && s.Seen[addr] != promoted {
 			s.Seen[addr] = primary["run_id"]
 		}
 	}
@@ -71,7 +80,7 @@ func (s *successors) requireNone(ctx context.Context, o redis.Options, primary m
 		case s.excusing:
 			s.Seen[addr] = excused
 		default:
-			err = requireUnpromoted(ctx, o, primary["master_replid"], listedBy == primary["run_id"])
+			err = s.requireUnpromoted(ctx, o, primary)
 		}
 	}
 	if s.excusing {
@@ -134,20 +143,24 @@ func listedReplicas(primary map[string]string) map[string]bool {
 	return listed
 }
 
-// requireUnpromoted fails if a lost replica has gone on without its primary, or may have. One that has ended passes, unless the primary has been away too.
-func requireUnpromoted(ctx context.Context, o redis.Options, history string, samePrimary bool) error {
+// requireUnpromoted fails if a lost replica has gone on without its primary, or may have. One that has ended passes,
+// unless it was seen to go on, or the primary has been away too.
+func (s *successors) requireUnpromoted(ctx context.Context, o redis.Options, primary map[string]string) error {
 	ctx, cancel := context.WithTimeout(ctx, surveyTime/2)
 	defer cancel()
 	node := redis.NewClient(&o)
 	defer func() { _ = node.Close() }()
 	sections, err := node.InfoMap(ctx, "replication").Result()
-	switch info := sections["Replication"]; {
-	case errors.Is(err, syscall.ECONNREFUSED) && samePrimary:
+	info, history := sections["Replication"], primary["master_replid"]
+	switch {
+	case err == nil && info["master_replid"] == history:
+		s.Seen[o.Addr] = primary["run_id"]
+	case s.Seen[o.Addr] == promoted || info["role"] == "master" || info["master_link_status"] == "up" || err == nil && info["master_replid2"] == history:
+		s.Seen[o.Addr] = promoted
+		return fmt.Errorf("its replica %s has become a primary, or follows a new one, which may be taking the writes", o.Addr)
+	case errors.Is(err, syscall.ECONNREFUSED) && s.Seen[o.Addr] == primary["run_id"]:
 	case err != nil:
 		return fmt.Errorf("its replica %s is out of reach (%s), and may have become a primary", o.Addr, err.Error())
-	case info["master_replid"] == history:
-	case info["role"] == "master" || info["master_link_status"] == "up" || info["master_replid2"] == history:
-		return fmt.Errorf("its replica %s has become a primary, or follows a new one, which may be taking the writes", o.Addr)
 	}
 	return nil
 }

@@ -103,7 +103,7 @@ func (s *Server) survey(ctx context.Context) ([]*Part, error) {
 		err = s.successors.requirePrimary(ctx, s.seed, s.Options, p.info)
 	}
 	if err != nil {
-		return nil, err
+		return nil, Doubt{err, s.successors.memory()}
 	}
 	p.Memory = s.successors.memory()
 	return []*Part{p}, nil
@@ -132,9 +132,12 @@ func calls(info map[string]string, commands ...string) (text string) {
 // notePredecessor takes it from the INFO of the part, or of its primary. A snapshot has one too.
 func (p *Part) notePredecessor(info map[string]string) {
 	if next, _ := strconv.ParseInt(info["second_repl_offset"], 10, 64); next > 0 {
-		p.Predecessor, p.PredecessorOffset = info["master_replid2"], next-1
+		p.Predecessor, p.PredecessorOffset = p.historyID(info["master_replid2"]), next-1
 	}
 }
+
+// historyID names a history along with the part's slots, as no offset shows that it has the keys of one that came later.
+func (p *Part) historyID(history string) string { return history + strings.Join(p.slots, " ") }
 
 func describe(ctx context.Context, node *redis.Client, inCluster bool) (p *Part, err error) {
 	ctx, cancel := context.WithTimeout(ctx, surveyTime)
@@ -169,7 +172,7 @@ func describe(ctx context.Context, node *redis.Client, inCluster bool) (p *Part,
 		return nil, errors.New("it is loading its data")
 	}
 	if history := p.info["master_replid"]; strings.Trim(history, "0") != "" {
-		p.IDs = []string{history}
+		p.IDs = []string{history, p.historyID(history)}
 	}
 	if p.info["role"] == "master" { // whose history gets a new name with its first replica, and an hour after its last
 		p.IDs = append(p.IDs, fmt.Sprintln(p.info["run_id"], calls(p.info, "slaveof", "replicaof", "failover"), p.info["cluster_my_epoch"]))
