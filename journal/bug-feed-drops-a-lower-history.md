@@ -8,6 +8,8 @@
 
 **Fix.** The stream forgets any cursor that is beyond what the relay has applied. The repair has just written to every lane, so that covers all that was ever delivered from the history that the shard has kept.
 
-**Cost.** The changes since the shard's stored progress may come again after the `GAP`.
+**A second order.** A model that tested this put the stream's own shard back on snapshots from before the first order. That brought the old cursor back, and the source had no cause to repair again. So each batch now has the date of its shard's last order, and a stream forgets a cursor that is from before it. The script does that with `--twice`.
 
-**Tests.** `TestAStreamTakesANewHistoryThatBeginsJustBelowItsCursor`, `TestAnOrderThatGaveUpNoChangeRepeatsNone`, and that script.
+**Cost.** The changes since the shard's stored progress may come again after the `GAP`. The date needs format 7. If a shard has had an order, and its relay changes in the second after `finish-upgrade`, that second's changes may come twice.
+
+**Tests.** `TestAStreamTakesANewHistoryThatBeginsJustBelowItsCursor`, `TestAStreamThatMissedAnOrderTakesTheNewHistory`, `TestAnOrderThatGaveUpNoChangeRepeatsNone`, and that script.

@@ -74,7 +74,7 @@ func (o *outlet) straggles() bool { return o.follower != o.pump.front }
 
 func (o *outlet) begin(from stream.Cursor, date stream.Date) *batch {
 	(*event.Cursor)(&from).Raise(&o.resume)
-	b := &batch{Batch: event.Batch{Shard: o.pump.shard}, from: from, date: date}
+	b := &batch{Batch: event.Batch{Shard: o.pump.shard, Rollback: o.pump.stamp()}, from: from, date: date}
 	if n := len(o.batches); n > 0 {
 		b.After = o.batches[n-1].End
 	}

@@ -36,6 +36,14 @@ type repair struct {
 
 func (r *Relay) needsRepair() bool { return r.replica.Lanes().RolledBack() > r.progress.Rollback }
 
+// stamp returns the Rollback of a batch.
+func (r *Relay) stamp() lane.Date {
+	if r.replica.FormatVersion() < event.ErasuresSince {
+		return 0
+	}
+	return r.replica.Lanes().RolledBack()
+}
+
 var errUntold = errors.New("it has yet to be told that data was given up")
 
 // awaitsCatalogs reports whether a repair keeps the pump from running.
@@ -74,7 +82,7 @@ func (p *repair) writeCatalogs() []*call.Call {
 }
 
 func (p *repair) interruptStreams() (calls []*call.Call) {
-	batch := event.Encode(&event.Batch{Shard: p.shard, End: event.Cursor(p.applied())})
+	batch := event.Encode(&event.Batch{Shard: p.shard, End: event.Cursor(p.applied()), Rollback: p.stamp()})
 	for _, f := range p.catalog.Feeds {
 		for number := 0; number < f.Streams && !f.Retired; number++ {
 			calls = append(calls, streamCall(call.Write, event.Interrupt, &f, number, batch))

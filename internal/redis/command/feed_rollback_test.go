@@ -36,9 +36,26 @@ func TestAStreamTakesANewHistoryThatBeginsJustBelowItsCursor(t *testing.T) {
 func TestAnOrderThatGaveUpNoChangeRepeatsNone(t *testing.T) {
 	h := newFedHome(t)
 	h.do("set {p}a 1")
-	batch := event.Encode(h.batch())
-	h.onStream(event.Append, batch)
-	h.onStream(event.Interrupt, event.Encode(&event.Batch{End: h.cursor}))
-	h.onStream(event.Append, batch)
+	batch := h.batch()
+	h.onStream(event.Append, event.Encode(batch))
+	h.onStream(event.Interrupt, event.Encode(&event.Batch{End: h.cursor, Rollback: 7}))
+	batch.Rollback = 7
+	h.onStream(event.Append, event.Encode(batch))
 	h.stream.check("xlen feed:{f:0}", ":1")
+}
+
+// The stream's own shard has gone back to before the source's order, so it has lost that interruption.
+func TestAStreamThatMissedAnOrderTakesTheNewHistory(t *testing.T) {
+	h := newFedHome(t)
+	h.cursor[0].Epoch = 1 << 20
+	for rollback := range lane.Date(2) {
+		h.do("set {p}a 1")
+		b := h.batch()
+		b.After, b.Rollback = event.Cursor{}, rollback
+		for range 2 {
+			h.onStream(event.Append, event.Encode(b))
+		}
+		h.cursor[0].Epoch -= 8
+	}
+	h.stream.check("xlen feed:{f:0}", ":2")
 }

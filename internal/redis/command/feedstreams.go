@@ -220,6 +220,7 @@ func (s *stream) interrupt(encoded []byte) error {
 			source.Partial[id], source.Changes[id] = lane.Point{}, 0
 		}
 	}
+	source.Rollback = max(source.Rollback, b.Rollback)
 	s.setRow(name, event.Encode(&source))
 	s.lost = s.takeID()
 	s.saveSummary()
@@ -232,6 +233,9 @@ func (s *stream) appendBatch(encoded []byte) error {
 		return err
 	} else if s.r.env.Shortage >= headroom.Overdrawn { // not sooner, as a full disk keeps little log for changes to wait in
 		return s.r.errFull()
+	}
+	if b.Rollback > source.Rollback { // the stream has gone back to before that interruption, and so to a cursor that may have been given up
+		source = event.Source{Rollback: b.Rollback}
 	}
 	had := source
 	if source.Cursor.Raise(&b.After) {

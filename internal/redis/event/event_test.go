@@ -21,9 +21,9 @@ func TestAValueTakesFormat7OnlyIfItHasTo(t *testing.T) {
 	}
 	zeros := strings.Repeat("00", 21)
 	for want, got := range map[string][]byte{
-		"870000" + strings.Repeat("000000"+zeros, 2) + "000100010203000400": Encode(part),
-		"8700000000" + zeros + "010203" + zeros + "0400000000000000":        Encode(&Source{Partial: cursor, Changes: [8]int{4}}),
-		"8700000000" + zeros + "000000010203" + zeros + "0104050607":        Encode(&Progress{Front: cursor, Stragglers: []Stream{{4, 5}}, Undone: 6, Retold: 7}),
+		"870000" + strings.Repeat("000000"+zeros, 2) + "00010001020300040000": Encode(part),
+		"8700000000" + zeros + "010203" + zeros + "040000000000000005":        Encode(&Source{Partial: cursor, Changes: [8]int{4}, Rollback: 5}),
+		"8700000000" + zeros + "000000010203" + zeros + "0104050607":          Encode(&Progress{Front: cursor, Stragglers: []Stream{{4, 5}}, Undone: 6, Retold: 7}),
 		"8700010000000102030401": Encode(&Dropped{Catalog{Version: 1}, []uint64{2}, 3, 4, true}),
 		"8600010000":             Encode(&Dropped{Catalog: Catalog{Version: 1}}),
 	} {

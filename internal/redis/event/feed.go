@@ -227,6 +227,8 @@ type Batch struct {
 	Entries []Entry
 	// Erasures are the shard's recent ones, as a gap may have some.
 	Erasures []Erasure
+	// Rollback is the date of the shard's last order to give up data.
+	Rollback lane.Date
 }
 
 // ErasuresSince is the format that brought those.
@@ -248,7 +250,7 @@ type Entry struct {
 }
 
 func (b *Batch) needsFormat7() bool {
-	return len(b.Erasures) > 0 || slices.ContainsFunc(b.Entries, func(e Entry) bool { return e.Skipped > 0 || b.End[e.Lane].Before(e.Point) })
+	return len(b.Erasures) > 0 || b.Rollback != 0 || slices.ContainsFunc(b.Entries, func(e Entry) bool { return e.Skipped > 0 || b.End[e.Lane].Before(e.Point) })
 }
 
 // Code implements wire.Value.
@@ -270,6 +272,7 @@ func (b *Batch) Code(c *wire.Codec) {
 			c.Bytes(&e.Name)
 			wire.Int(c, &e.AtMillis)
 		})
+		wire.Int(c, &b.Rollback)
 	}
 }
 
@@ -279,6 +282,8 @@ type Source struct {
 	// Of one further entry in each lane, it may have the first few changes.
 	Partial Cursor
 	Changes [topology.MaxRegions]int
+	// Rollback is the latest that any batch has had.
+	Rollback lane.Date
 }
 
 // Code implements wire.Value.
@@ -288,10 +293,11 @@ func (s *Source) Code(c *wire.Codec) {
 		for id := range s.Changes {
 			wire.Int(c, &s.Changes[id])
 		}
+		wire.Int(c, &s.Rollback)
 	}
 }
 
-func (s *Source) needsFormat7() bool { return s.Partial != (Cursor{}) }
+func (s *Source) needsFormat7() bool { return s.Partial != (Cursor{}) || s.Rollback != 0 }
 
 // A Dropped is what a stream's partition keeps once its feed is gone.
 type Dropped struct {
