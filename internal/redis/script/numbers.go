@@ -3,6 +3,7 @@ package script
 import (
 	"errors"
 	"math"
+	"math/rand/v2"
 	"strconv"
 	"strings"
 
@@ -141,13 +142,22 @@ func (m *machine) weigh(f lua.Frame) {
 	}
 }
 
-// A rand48 is the state of C's lrand48, in its low 48 bits. Redis keeps to that, so that a seed gives the same numbers everywhere.
-type rand48 uint64
+// A generator is math.random's. Once a script has seeded it, it is C's lrand48, as on Redis. Until then its numbers have 53 bits, and not 31.
+type generator struct {
+	unseeded rand.PCG
+	seeded   bool
+	state    uint64
+}
 
-func (r *rand48) seed(seed uint32) { *r = rand48(seed)<<16 | 0x330e }
+func (g *generator) begin(seed uint64) { *g = generator{unseeded: *rand.NewPCG(seed, 0)} }
+
+func (g *generator) seed(seed uint32) { g.seeded, g.state = true, uint64(seed)<<16|0x330e }
 
 // draw returns a number from 0 up to 1.
-func (r *rand48) draw() float64 {
-	*r = (*r*0x5deece66d + 0xb) & (1<<48 - 1)
-	return float64(*r>>17%math.MaxInt32) / math.MaxInt32
+func (g *generator) draw() float64 {
+	if !g.seeded {
+		return rand.New(&g.unseeded).Float64()
+	}
+	g.state = (g.state*0x5deece66d + 0xb) & (1<<48 - 1)
+	return float64(g.state>>17%math.MaxInt32) / math.MaxInt32
 }

@@ -39,3 +39,7 @@ func TestASeedGivesValkeysNumbers(t *testing.T) {
 		expect(t, "math.randomseed("+seed+") return math.random() .. ' ' .. math.random(1e6) .. ' ' .. math.random(-5, 500)", want)
 	}
 }
+
+func TestRandomNumbersHaveOver31BitsUntilAScriptSeedsThem(t *testing.T) {
+	expect(t, "local odd = 0 for i = 1, 100 do local n = math.random() * (2^31 - 1) if math.abs(n - math.floor(n + 0.5)) > 0.01 then odd = odd + 1 end end return odd > 50", ":1")
+}

@@ -168,7 +168,7 @@ type current struct {
 	stopped       error
 	inHost, resp3 bool
 	long          bool // it has a place in longTime
-	random        rand48
+	random        generator
 	json          jsonOptions
 }
 
@@ -247,7 +247,7 @@ func (m *machine) run(s *Script, call Call) (took time.Duration, err error) {
 	}
 	m.current = current{Call: call, script: s, started: time.Now().Add(-call.spent), json: defaultJSON}
 	check(m.pass.RawSetInt(1, lua.Number(1)))
-	m.random = rand48(call.Seed)
+	m.random.begin(call.Seed)
 	for _, words := range [][][]byte{call.Keys, call.Args} {
 		m.toLua.table(len(words), 0)
 		for _, word := range words {
