@@ -7,6 +7,7 @@ import (
 
 	"github.com/homestead-db/homestead/internal/lab/history"
 	"github.com/homestead-db/homestead/internal/storage/marks"
+	"github.com/homestead-db/homestead/internal/storage/provenance"
 )
 
 // giveRosters takes effect as each node next starts.
@@ -99,6 +100,18 @@ func TestRostersMakeNoRebootNeedAnOrder(t *testing.T) {
 // No machine reboots, and none keeps its note from one start to the next. The start on an empty disk overwrites the marks.
 func TestAStartOnAnEmptyFolderClearsNoSnapshot(t *testing.T) {
 	t.Parallel()
+	startEmptyAndOnSnapshots(t, func(*process) {})
+}
+
+func TestAnotherFoundingClearsNoSnapshot(t *testing.T) {
+	t.Parallel()
+	startEmptyAndOnSnapshots(t, func(p *process) {
+		p.marks.Bind(uint64(p.folder.founding.ID) + 2)
+		p.marks.Store(0, provenance.AckWatermark{Trust: provenance.Unbroken})
+	})
+}
+
+func startEmptyAndOnSnapshots(t *testing.T, between func(*process)) {
 	playPast(t, 2, func(s *past, west, east []*process) {
 		holders := []*process{west[0], west[1], east[0], east[1]}
 		startOn := func(next func(*process) site) {
@@ -113,7 +126,10 @@ func TestAStartOnAnEmptyFolderClearsNoSnapshot(t *testing.T) {
 		startOn((*process).emptied)
 		back()
 		s.run(second)
-		startOn(snapshot)
+		startOn(func(p *process) site {
+			between(p)
+			return snapshot(p)
+		})
 		s.run(8 * second)
 		s.expect(s.wait(s.read(s.gateway(usWest), s.user, history.Session)).Outcome == history.Refused, "old data was served")
 		startOn(latest)

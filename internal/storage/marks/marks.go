@@ -57,6 +57,13 @@ func (t *Table) Load(shard topology.Shard) (provenance.AckWatermark, bool) {
 	}, true
 }
 
+// Overwritten reports whether a shard has had a mark since the boot, and now has one that shows nothing: a broken one, or another founding's.
+func (t *Table) Overwritten(shard topology.Shard) bool {
+	checksum, _ := t.slot(shard)
+	mark, _ := t.Load(shard)
+	return binary.NativeEndian.Uint64(checksum) != 0 && mark.Trust == provenance.Broken
+}
+
 // Store replaces a shard's mark. It makes no system call.
 func (t *Table) Store(shard topology.Shard, m provenance.AckWatermark) {
 	checksum, mark := t.slot(shard)

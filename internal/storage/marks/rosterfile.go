@@ -46,7 +46,6 @@ type rosterFile struct {
 	mu       sync.Mutex
 	content  []byte
 	from, to int // what is unsaved of it
-	id       uint64
 	// stamp is the content's, and spent says that some file has had it.
 	stamp stamp
 	spent bool
@@ -67,15 +66,13 @@ func OpenRoster(folder, identity string, id uint64, failed func(error)) (*Roster
 	f := &rosterFile{folder: folder, path: path, failed: failed, content: blankRecord(), stamp: stampIn(saved), spent: true}
 	hasID := r.parse(string(saved))
 	f.vouches.Store(hasID || directio.Unreadable(unread))
-	own, stamped := readStamp(folder)
 	if hasID {
-		r.ID ^= f.stamp.mask
-		if stamped && (own.file == 0 || own.file != f.stamp.file) {
-			own.mask = newInstance()
-		}
+		f.stamp = f.stamp.takenBy(folder)
+	} else {
+		own, _ := readStamp(folder)
+		f.stamp = stamp{id: id ^ own.mask, mask: own.mask}
 	}
-	r.ID ^= own.mask
-	f.id, f.stamp.mask = r.ID, own.mask
+	r.ID = f.stamp.id
 	for place, e := range r.entries {
 		f.put(e, place)
 	}
@@ -177,7 +174,7 @@ func (f *rosterFile) rewrite() error {
 		f.stamp.file, f.spent = newInstance(), false
 	}
 	copy(f.content, blankRecord())
-	copy(f.content, fmt.Sprintf(idLayout, f.id)+f.stamp.String())
+	copy(f.content, f.stamp.String())
 	err := CheckNotes(f.folder)
 	if err == nil {
 		err = writeNote(f.path, f.content)

@@ -14,7 +14,7 @@ import (
 
 // A roster's file that has gone may only be out of sight, as on a volume that is not mounted. If it came back, it would
 // vouch for any snapshot since. So each new file has a random stamp, and the data folder keeps the last.
-// A folder that meets another takes the roster to have a new id, as if it had moved. Other folders are not affected.
+// A folder that meets another under the same id takes the roster to have a new one, as if it had moved. Other folders are not affected.
 //
 // v0.7.0 knows of no stamps. So the file has the id as its last folder takes it, and its stamp looks like an entry, which that release keeps.
 
@@ -24,22 +24,42 @@ const (
 	stampShard = math.MaxUint16
 )
 
+// A stamp begins a roster's file, and is all of the folder's.
 type stamp struct {
+	// id is the roster's, as the folder takes it.
+	id uint64
 	// file is zero for one that only v0.7.0 has written.
 	file uint64
 	// mask is how the folder's id for the roster differs from the one that the file began with.
 	mask uint64
 }
 
-func (s stamp) String() string { return fmt.Sprintf(shiftLayout, s.file, stampShard, int64(s.mask)) }
+func (s stamp) String() string {
+	return fmt.Sprintf(idLayout+shiftLayout, s.id, s.file, stampShard, int64(s.mask))
+}
 
-func stampIn(saved []byte) stamp {
+func stampIn(saved []byte) (s stamp) {
+	if _, err := fmt.Sscanf(string(saved), idLayout, &s.id); err != nil {
+		return stamp{}
+	}
 	for line := range strings.Lines(string(saved)) {
 		if e, ok := parseShift(line); ok && e.shard == stampShard {
-			return stamp{e.founding, uint64(e.progress.Shift)}
+			s.file, s.mask = e.founding, uint64(e.progress.Shift)
+			break
 		}
 	}
-	return stamp{}
+	return s
+}
+
+// takenBy returns a file's as a folder takes it.
+func (s stamp) takenBy(folder string) stamp {
+	own, stamped := readStamp(folder)
+	if stamped && (own.file == 0 || own.file != s.file && own.id == s.id) {
+		own.mask = newInstance()
+	} else if stamped && own.file != s.file {
+		own.mask = s.mask // it has moved, unless v0.7.0 has since served from it here
+	}
+	return stamp{s.id ^ s.mask ^ own.mask, s.file, own.mask}
 }
 
 // readStamp returns a folder's, and reports whether it has ever had one. That may be damaged, and is then zero.

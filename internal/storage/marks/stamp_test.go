@@ -66,7 +66,7 @@ func TestAFolderThatHasReturnedKeepsItsPlaceUnderV070(t *testing.T) {
 	m := newMachine(t)
 	m.run(1)
 	for range 8 { // as a mask is random
-		m.away(2)
+		m.away(1)
 		id := m.run(3)
 		if earlier, again := m.runV070(4), m.run(5); earlier != id || again != id {
 			t.Fatalf("the id %x becomes %x under v0.7.0, and then %x", id, earlier, again)
@@ -83,6 +83,26 @@ func TestANoteOfV070ThatWasOutOfSightVouchesForNoLaterFolder(t *testing.T) {
 	m.runV070(1)
 	if m.away(1); m.run(2) == 1 {
 		t.Error("any snapshot since the upgrade would pass")
+	}
+}
+
+// The other machine has a note of v0.7.0's making, or one that this release has left.
+func TestAFolderThatHasMovedUnderV070KeepsItsPlaceAtTheNextUpgrade(t *testing.T) {
+	for _, known := range []bool{false, true} {
+		m := newMachine(t)
+		if known {
+			m.run(2)
+			m.must(os.Rename(m.note, m.note+".other"))
+		}
+		m.run(1)
+		m.away(1)
+		m.run(1)
+		if m.must(os.Remove(m.note)); known {
+			m.must(os.Rename(m.note+".other", m.note))
+		}
+		if earlier, id, again := m.runV070(2), m.run(3), m.run(4); id != earlier || again != earlier {
+			t.Errorf("the id %x of v0.7.0 becomes %x, and then %x", earlier, id, again)
+		}
 	}
 }
 

@@ -33,6 +33,8 @@ type AckWatermark struct {
 type Watermarks interface {
 	Load(shard topology.Shard) (mark AckWatermark, found bool)
 	Store(shard topology.Shard, mark AckWatermark)
+	// Overwritten reports that the shard's mark is broken, or another founding's.
+	Overwritten(shard topology.Shard) bool
 	// Imprint says which folder the node serves from, and where. Locate compares it with one that a folder has noted.
 	Imprint() Imprint
 	Locate(noted Imprint) Origin
