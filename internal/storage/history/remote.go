@@ -26,7 +26,7 @@ func (unavailable) Unwrap() error { return ErrDamaged }
 
 // A Remote reads a file that is kept elsewhere. Any goroutine may use it.
 type Remote interface {
-	// ReadAt fails with io.EOF, ErrUnavailable, or os.ErrNotExist.
+	// ReadAt fails with io.EOF, ErrUnavailable, or os.ErrNotExist. It may first read what comes before some damage.
 	ReadAt(buf []byte, offset int64) (int, error)
 	// Excerpt returns the stored entry at an offset, if the local disk has a copy of it.
 	Excerpt(offset int64) []byte
@@ -68,7 +68,7 @@ func (f *File) readRemote(buf []byte, offset int64) ([]byte, error) {
 	if errors.Is(err, ErrUnavailable) {
 		return buf[:0], fmt.Errorf("reading %s: %w", f.Number.Name(), err)
 	} else if errors.Is(err, os.ErrNotExist) {
-		return buf[:0], f.Number.NotInBucket()
+		return buf[:n], f.Number.NotInBucket()
 	}
 	return buf[:n], nil
 }

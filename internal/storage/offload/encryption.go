@@ -52,27 +52,26 @@ func (k objectKey) objectBytes(fileBytes int64) int64 {
 // errChanged is of one range, and says nothing of the rest of its object.
 var errChanged = fmt.Errorf("it has been changed: %w", os.ErrNotExist)
 
-// decrypt fills a buffer with a part of a file, given a way to get a range of its object.
-func (k objectKey) decrypt(part []byte, offset, fileBytes int64, get func(offset, bytes int64) ([]byte, error)) error {
+// decrypt fills a buffer with a part of a file, given a way to get a range of its object. It returns how far it got.
+func (k objectKey) decrypt(part []byte, offset, fileBytes int64, get func(offset, bytes int64) ([]byte, error)) (n int, _ error) {
 	if k == nil {
 		data, err := get(offset, int64(len(part)))
-		copy(part, data)
-		return err
+		return copy(part, data), err
 	}
 	record, end := offset/recordBytes, (offset+int64(len(part))+recordBytes-1)/recordBytes
 	data, err := get(record*encryptedRecord, min(end*encryptedRecord, k.objectBytes(fileBytes))-record*encryptedRecord)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	aead, skipped := k.cipher(), offset%recordBytes
 	for encrypted := range slices.Chunk(data, encryptedRecord) {
 		plain, err := aead.Open(encrypted[:0], nonceOf(record), encrypted, nil)
 		if err != nil {
-			return errChanged
+			return n, errChanged
 		}
-		part, record, skipped = part[copy(part, plain[skipped:]):], record+1, 0
+		n, record, skipped = n+copy(part[n:], plain[skipped:]), record+1, 0
 	}
-	return nil
+	return n, nil
 }
 
 // encrypt returns a file's object.

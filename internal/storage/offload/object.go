@@ -56,16 +56,24 @@ func (o *object) ReadAt(buf []byte, offset int64) (int, error) {
 		timeout = requestTimeout
 	}
 	var ranges errgroup.Group
-	for part := range slices.Chunk(wanted, rangeBytes) {
-		from := offset
-		offset += int64(len(part))
-		ranges.Go(func() error {
-			return o.key.decrypt(part, from, o.FileBytes, func(offset, bytes int64) ([]byte, error) { return o.get(offset, bytes, timeout) })
+	parts := slices.Collect(slices.Chunk(wanted, rangeBytes))
+	filled := make([]int, len(parts))
+	for i, part := range parts {
+		ranges.Go(func() (err error) {
+			get := func(offset, bytes int64) ([]byte, error) { return o.get(offset, bytes, timeout) }
+			filled[i], err = o.key.decrypt(part, offset+int64(i)*rangeBytes, o.FileBytes, get)
+			return err
 		})
 	}
 	switch err := ranges.Wait(); {
 	case o.missing.Load():
 		return 0, os.ErrNotExist
+	case errors.Is(err, errChanged): // a sweep has a use for all that comes before the change
+		n := 0
+		for i := 0; n == i*rangeBytes && i < len(filled); i++ {
+			n += filled[i]
+		}
+		return n, err
 	case err != nil:
 		return 0, err
 	case len(wanted) < len(buf):

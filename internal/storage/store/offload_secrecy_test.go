@@ -70,3 +70,19 @@ func TestAChangedByteOfAnObjectCostsOnlyItsNeighbours(t *testing.T) {
 		t.Errorf("%d orders cannot be read, from %d objects", lost, x.objects())
 	}
 }
+
+func TestASweepReachesAChangedByteOfAnObjectInFewRequests(t *testing.T) {
+	x := newTiered(t, vfs.NewCrashableMem(), offload.Nothing)
+	x.bucket.Edit(func(all map[string][]byte) {
+		for _, object := range all {
+			object[len(object)-1] ^= 1
+		}
+	})
+	x.restart()
+	before, sn := x.store.tier.Counts().Reads, x.Snapshot()
+	defer sn.Close()
+	_, err := sn.Digest()
+	if reads := x.store.tier.Counts().Reads - before; !errors.Is(err, ErrDamaged) || reads > 6 {
+		t.Errorf("after %d requests, the error is %v", reads, err)
+	}
+}
