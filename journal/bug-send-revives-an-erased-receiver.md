@@ -26,11 +26,11 @@ Two of the cluster's own sends must be exempt, which they were not when restored
 | The relay measures the difference | It may be in a third region, and comes after the fact. |
 | **Both are dated by the fastest region** | Chosen. |
 
-**The fix.** A node pings one in each other region every second, and asks it the time. The answer now also has the date that it goes by. The node adds to both dates what it lags behind the fastest of those. That is too little by the time that the answer took to come. But a client's next request takes as long, and follows a commit in two regions. So if one write follows the other's reply, its date is the later one.
+**The fix.** A node pings one in each other region every second, and now also asks it what date it goes by. The node adds to both dates what it lags behind the fastest of those. That is too little by the time that the answer took to come. But a client's next request takes as long, and follows a commit in two regions. So if one write follows the other's reply, its date is the later one.
 
-The first attempt needed no new field, and took each region's second fastest clock from the jury. It passed in the simulation and failed on real processes, where a node keeps to one partner in each region.
+The first attempt needed no new field, and took each region's second fastest clock from the jury. It passed in the simulation and failed on real processes, where a node keeps to one partner in each region. The second put the date in every answer about the time. Those also serve as probes, so it slowed a takeover over links of 20 kB/s past its test's limit.
 
-**The cost.** Nine bytes in each answer, in format 7. While the clocks are right the lag is zero. Otherwise a tombstone, or the `time` of a failed send, may be as far ahead as the fastest region is.
+**The cost.** Nine bytes a second between a node and each other region, in format 7. While the clocks are right the lag is zero. Otherwise a tombstone, or the `time` of a failed send, may be as far ahead as the fastest region is.
 
 **What is left.** A few milliseconds remain in doubt, as a ping may take that much longer than a request. And a node must hear the fast region: after 6 s of silence its lag fades by 30 ms a second. So the clocks count again once a link has been cut for long, and before `finish-upgrade`. Passing lags on through a third region would cover the cut, but a lag would then echo between nodes long after its cause had gone. `TestClocksThatDifferReorderNothingAcrossACutLink` is expected to fail.
 

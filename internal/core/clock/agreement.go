@@ -36,20 +36,17 @@ func (m *Query) Code(c *wire.Codec) {
 	wire.Int(c, &m.SentAt)
 }
 
-// An Answer gives the sender's own wall clock. Its agreed date serves only for Lag, and
-// never for another's date: an error that went round would be counted more than once.
+// An Answer gives the sender's own wall clock, and never the agreed date: an error
+// that went round would be counted more than once.
 type Answer struct {
 	Query
 	Wall time.Duration
-	Date time.Duration // its Earliest, or zero while that is unknown
 }
 
 // Code implements wire.Value.
 func (m *Answer) Code(c *wire.Codec) {
 	m.Query.Code(c)
-	if wire.Int(c, &m.Wall); c.Since(7) {
-		wire.Int(c, &m.Date)
-	}
+	wire.Int(c, &m.Wall)
 }
 
 // An estimate bounds how far a wall clock was ahead of this machine's monotonic
@@ -87,11 +84,7 @@ type witness struct {
 func (c *Clock) Ask() *Query { return &Query{Era: c.Era(), SentAt: c.env.Now()} }
 
 // Answer answers another process's query.
-func (c *Clock) Answer(m *Query) *Answer {
-	r := c.env.Clocks()
-	date, _ := c.Date(r.Monotonic)
-	return &Answer{Query: *m, Wall: r.Wall, Date: date.Earliest}
-}
+func (c *Clock) Answer(m *Query) *Answer { return &Answer{Query: *m, Wall: c.env.Clocks().Wall} }
 
 // Hear takes another node's answer. One that was long on its way is only vague, not
 // wrong. The nearest nodes give the narrowest estimates, and so become the witnesses.
@@ -102,10 +95,6 @@ func (c *Clock) Hear(from topology.NodeID, region topology.Region, m *Answer) {
 	}
 	heard := witness{from, between(m.SentAt, m.Wall, now)}
 	c.jury.hear(juror{heard, region})
-	if m.Date != 0 && region != c.jury.home {
-		r := c.env.Clocks()
-		c.abroad.hear(region, between(m.SentAt, m.Date-(r.Wall-r.Monotonic), now))
-	}
 	if i := slices.IndexFunc(c.witnesses, func(w witness) bool { return w.node == from }); i < 0 {
 		c.witnesses = append(c.witnesses, heard)
 	} else if heard.supersedes(c.witnesses[i].asOf(now)) {
