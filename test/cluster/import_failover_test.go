@@ -206,6 +206,16 @@ func TestAnImportNeverFollowsItsSourceBack(t *testing.T) {
 		m.expectHere(0, "EXISTS", "revived:1")
 	})
 
+	w.runMove("to one that has a key which was made to expire", func(m *move) {
+		fill(m, "expired:")
+		run := m.follow()
+		m.there("PEXPIRE", "expired:1", 1000)
+		m.awaitText("0", m.source, "EXISTS", "expired:1")
+		run.await("Following:") // by when it knows that the key has gone
+		m.source.Restart(m)
+		run.cutOver().expect(false, mayHaveGoneBack, `"expired:1"`)
+	})
+
 	w.runMove("to a replica that was behind", func(m *move) {
 		replica := m.addReplica()
 		fill(m, "behind:")

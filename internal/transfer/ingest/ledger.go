@@ -313,7 +313,7 @@ func (l *ledger) noted(hash uint64) bool {
 func (l *ledger) notePartition(key []byte)      { l.note(partition.Hash(partition.Of(key))) }
 func (l *ledger) hasPartition(name []byte) bool { return l.noted(partition.Hash(name)) }
 
-// deletionNote says that the import has deleted a copy before its time. Its text is no partition's name, as it has a tag.
+// deletionNote says that some copy has been deleted, or has expired. Its text is no partition's name, as it has a tag.
 var deletionNote = xxhash.Sum64String("{deletion}")
 
 // noteSource replaces what is known of it with a survey. An earlier history would lack what has been copied since.

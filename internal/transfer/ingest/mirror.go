@@ -253,7 +253,7 @@ func (p *pass) apply(ctx context.Context, tasks []*task) (refused []*task, err e
 	}
 	err = p.Cluster.Write(ctx, changes, func(changes []*load.Change) error {
 		for _, c := range changes {
-			if p.ledger.set(c.To.Key, claimFor(c)); c.To.Type == 0 && lifeOf(&c.From.Entry) >= soon {
+			if p.ledger.set(c.To.Key, claimFor(c)); c.To.Type == 0 {
 				p.ledger.note(deletionNote)
 			}
 		}
@@ -290,6 +290,7 @@ func claimFor(c *load.Change) claim {
 // settle records that the import has made a key so.
 func (j *job) settle(e *rdb.Entry) {
 	if e.Type == 0 {
+		j.ledger.note(deletionNote)
 		j.ledger.set(e.Key, claim{})
 		return
 	}
