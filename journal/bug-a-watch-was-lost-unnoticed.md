@@ -14,7 +14,7 @@
 
 **What failed.** A model tested the first version, and found three regressions. A gateway did not say that an open `WATCH` had been heard from, so a busy one seemed silent. A stopping node did not tell gateways, which waited a second for it. And a rolling restart counted as a whole one. It also found two late transactions that still ran: one whose gateway was back long before the nodes, and one behind a rival that had used up the doubt. The scripts are `clients/busy_watch_at_a_gateway_seems_silent.py`, `clean_stop_refuses_a_gateways_watches.py`, `rolling_restart_counts_as_a_whole_one.py` and `early_gateway_hides_a_forgotten_watch.py`.
 
-**A rolling restart** still forgot a lost `WATCH`, as each node started with an empty ledger. A node now leaves its losses and the gateways' lists to the others as it stops, and asks for theirs as it starts. `TestALostWatchOutlastsARollingRestart` and `clients/watch_is_lost_unnoticed.py --rolling` show it.
+**A rolling restart** still forgot a lost `WATCH`, as each node started with an empty ledger. A node now leaves its losses and the gateways' lists to the others as it stops, and asks for theirs as it starts. `TestALostWatchOutlastsARollingRestart` and `clients/watch_is_lost_unnoticed.py --rolling` show it. A model then found that a restarted node never heard of a `WATCH` that was still open at another, so one crash lost that. The others now tell it their lists again. Its tests are `TestANodeThatRestartsLearnsOfTheOthersOpenWatches` and `clients/restarted_nodes_do_not_learn_of_an_open_watch.py`.
 
 ## What is left, and why
 

@@ -287,7 +287,7 @@ func (e *Exchange) answer(q *Question, fromAfar bool) *Answer {
 		a.Suspects = l.suspects(now)
 	}
 	if a.Met, a.Doubted = l.judge(q.Claims, fromAfar, now); q.Heir {
-		a.Legacy = l.legacy(now)
+		a.Legacy = l.bequeath(now)
 	}
 	return a
 }

@@ -32,6 +32,14 @@ func (m *Legacy) Code(c *wire.Codec) {
 	wire.Slice(c, &m.Gateways, MaxOpen, (*List).Code)
 }
 
+// bequeath returns the legacy for a node that has started. That lacks this one's list too, which the next round tells.
+func (l *Ledger) bequeath(now time.Duration) Legacy {
+	l.mu.Lock()
+	l.changed = true
+	l.mu.Unlock()
+	return l.legacy(now)
+}
+
 // legacy has up to MaxOpen of each kind.
 func (l *Ledger) legacy(now time.Duration) (all Legacy) {
 	l.mu.Lock()

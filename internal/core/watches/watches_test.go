@@ -345,3 +345,19 @@ func TestAGatewayTellsOfAWatchOnceItsCutHasHealed(t *testing.T) {
 		t.Error("its transaction runs at a node")
 	}
 }
+
+func TestANodeThatRestartsLearnsOfTheOthersOpenWatches(t *testing.T) {
+	for seed := range uint64(100) {
+		r := newRegion(seed)
+		r.lossy = true
+		r.run(time.Second)
+		r.nodes[0].watch(7, false)
+		for _, id := range []topology.NodeID{1, 2, 0} {
+			r.start(id)
+			r.run(2 * time.Second)
+		}
+		if !r.nodes[seed%3].refuses(7) {
+			t.Fatalf("seed %d: its transaction runs", seed)
+		}
+	}
+}
