@@ -12,15 +12,11 @@ import (
 	"github.com/pelletier/go-toml/v2"
 
 	"github.com/homestead-db/homestead/internal/lab/dev"
+	"github.com/homestead-db/homestead/internal/lab/port"
 	"github.com/homestead-db/homestead/internal/node/config"
 )
 
-func (w world) freeAddress() string {
-	address, release, err := dev.ReservePort()
-	w.must(err)
-	w.Cleanup(release)
-	return address
-}
+func (w world) freeAddress() string { return port.ForTest(w).String() }
 
 // elsewhere configures a node again, with another folder and other ports.
 func (w world) elsewhere(node dev.ManifestNode) (path string, file config.File) {

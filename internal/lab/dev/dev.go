@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/lab/port"
 	"github.com/homestead-db/homestead/internal/lab/workload"
 	"github.com/homestead-db/homestead/internal/node/config"
 	"github.com/homestead-db/homestead/internal/transport/netem"
@@ -130,8 +131,8 @@ func (c *Cluster) start(ctx context.Context, o Options) (err error) {
 	if err := c.ports.assign(c.manifest, o.BasePort); err != nil {
 		return err
 	}
-	if !canShareBoundPorts {
-		c.ports.release()
+	if !port.CanShare {
+		c.ports.Release()
 	}
 	if err := c.manifest.writeConfiguration(c.dir); err != nil {
 		return err
@@ -191,7 +192,7 @@ func (c *Cluster) Stop() error {
 		errs = append(errs, c.kill(nodes))
 	}
 
-	c.ports.release()
+	c.ports.Release()
 	if c.links != nil {
 		errs = append(errs, c.links.Close())
 	}

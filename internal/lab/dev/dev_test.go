@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/lab/port"
 	"github.com/homestead-db/homestead/internal/lab/workload"
 	"github.com/homestead-db/homestead/internal/node/config"
 	"github.com/homestead-db/homestead/internal/storage/marks"
@@ -277,13 +278,13 @@ func TestResume(t *testing.T) {
 }
 
 func TestResumingLeavesAnotherClustersPortsAlone(t *testing.T) {
-	if !canShareBoundPorts {
+	if !port.CanShare {
 		t.Skip("only Linux keeps ports reserved")
 	}
 	var other, resumed reservation
-	defer other.release()
-	defer resumed.release()
-	taken := must(other.reserve(0)).String() // as for a node that is down
+	defer other.Release()
+	defer resumed.Release()
+	taken := must(other.Reserve(0)).String() // as for a node that is down
 	m := &Manifest{Nodes: []ManifestNode{{Peer: taken}}}
 	check(t, resumed.assign(m, 0))
 	if m.Nodes[0].Peer == taken {

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"strconv"
+
+	"github.com/homestead-db/homestead/internal/lab/port"
 )
 
 // spawnNodes starts one new node for each time that a region is named.
@@ -31,15 +33,15 @@ func (c *Cluster) spawnNodes(regions []string) error {
 			addresses = append(addresses, &n.ClusterAddr)
 		}
 		for _, address := range addresses {
-			reserved, err := c.ports.reserve(0)
+			reserved, err := c.ports.Reserve(0)
 			if err != nil {
 				return err
 			}
 			*address = reserved.String()
 		}
 	}
-	if !canShareBoundPorts {
-		c.ports.release()
+	if !port.CanShare {
+		c.ports.Release()
 	}
 	if err := m.writeConfiguration(c.dir); err != nil {
 		return err

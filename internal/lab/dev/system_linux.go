@@ -2,22 +2,11 @@ package dev
 
 import (
 	"fmt"
-	"io"
-	"net"
 	"os"
 	"strconv"
 	"strings"
 	"syscall"
 )
-
-// canShareBoundPorts says that a node can listen on a port that is reserved.
-const canShareBoundPorts = true
-
-// claimPort keeps other dev clusters off a port. Binding it does not, since a
-// reservation lets others bind too.
-func claimPort(port uint16) (io.Closer, error) {
-	return net.ListenPacket("unixgram", fmt.Sprintf("@homestead-dev-port-%d", port))
-}
 
 // childAttributes have the kernel kill a node when its supervisor dies, even a
 // paused one. Its own process group spares it the terminal's Ctrl-C, so that

@@ -76,7 +76,8 @@ var rareEvents = []string{
 }
 
 func TestMain(m *testing.M) {
-	debug.SetGCPercent(800) // a world is a few megabytes, and short-lived
+	debug.SetGCPercent(800)        // a world is a few megabytes, and short-lived
+	debug.SetMemoryLimit(12 << 30) // but for a few, which would then take 40 GB
 	nice.GiveWay()
 	os.Exit(m.Run())
 }

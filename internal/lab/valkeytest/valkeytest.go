@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/redis/go-redis/v9"
+
+	"github.com/homestead-db/homestead/internal/lab/port"
 )
 
 // A Server is one that has started.
@@ -41,7 +43,7 @@ func Binary(t testing.TB) string {
 // Start starts a server on a free port, with further options, and stops it when the test ends.
 func Start(t testing.TB, options ...string) *Server {
 	t.Helper()
-	for range 10 { // another process may take the port first
+	for range 10 { // where ports cannot stay reserved, another process may take one first
 		if s := try(t, options); s != nil {
 			return s
 		}
@@ -50,14 +52,7 @@ func Start(t testing.TB, options ...string) *Server {
 	return nil
 }
 
-func freePort(t testing.TB) string {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer func() { _ = listener.Close() }() // which nobody has dialled
-	return strconv.Itoa(listener.Addr().(*net.TCPAddr).Port)
-}
+func freePort(t testing.TB) string { return strconv.Itoa(int(port.ForTest(t).Port())) }
 
 func try(t testing.TB, options []string) *Server {
 	port, dir := freePort(t), t.TempDir()

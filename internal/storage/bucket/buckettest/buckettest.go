@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -15,6 +14,8 @@ import (
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
+
+	"github.com/homestead-db/homestead/internal/lab/port"
 )
 
 const (
@@ -107,12 +108,7 @@ func readBack(ctx context.Context, client *minio.Client, name string) error {
 
 func freePorts(t testing.TB, n int) (ports []int) {
 	for range n {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		if err != nil {
-			t.Fatal(err)
-		}
-		defer func() { _ = listener.Close() }()
-		ports = append(ports, listener.Addr().(*net.TCPAddr).Port)
+		ports = append(ports, int(port.ForTest(t).Port()))
 	}
 	return ports
 }
