@@ -16,7 +16,7 @@ Two of the cluster's own sends must be exempt, which they were not when restored
 
 ## Clocks that differ
 
-**The problem.** The two dates come from different homes, whose clocks may differ by a second or two. With one region 0.8 s fast, its sends revived users who were erased right after. And sends from elsewhere failed, if they came right after an erasure there.
+**Open.** The two dates come from different homes, whose clocks may differ by a second or two. With one region 0.8 s fast, its sends revived users who were erased right after. And sends from elsewhere failed, if they came right after an erasure there.
 
 | Option | Against it |
 |---|---|
@@ -24,14 +24,13 @@ Two of the cluster's own sends must be exempt, which they were not when restored
 | `HS.ERASE` waits that margin out | That takes longer than any answer may. |
 | The sender first asks the receiver's home | Each send would take another round trip. |
 | The relay measures the difference | It may be in a third region, and comes after the fact. |
-| **Both are dated by the fastest region** | Chosen. |
+| Both are dated by the fastest region | It was built, and undone. |
 
-**The fix.** A node pings one in each other region every second, and now also asks it what date it goes by. The node adds to both dates what it lags behind the fastest of those. That is too little by the time that the answer took to come. But a client's next request takes as long, and follows a commit in two regions. So if one write follows the other's reply, its date is the later one.
+**The attempt.** Each node added to both dates what it lagged behind the fastest region. A lag is too small by the time that news takes to come, but a client's next request takes as long. So with whole regions 0.9 s apart, the simulation ordered all but writes within 5 ms of each other, and real processes agreed.
 
-The first attempt needed no new field, and took each region's second fastest clock from the jury. It passed in the simulation and failed on real processes, where a node keeps to one partner in each region. The second put the date in every answer about the time. Those also serve as probes, so it slowed a takeover over links of 20 kB/s past its test's limit.
+- The jury's clocks would not do for it, as a node keeps to one partner in each region. So nodes asked that partner what date it went by.
+- The date could not go in every answer about the time. Those also serve as probes, and it slowed a takeover over links of 20 kB/s past its test's limit.
 
-**The cost.** Nine bytes a second between a node and each other region, in format 7. While the clocks are right the lag is zero. Otherwise a tombstone, or the `time` of a failed send, may be as far ahead as the fastest region is.
+**Why it was undone.** A model that tested it found that each node had a lag of its own. With two fast clocks in a region of five nodes, or for a second after a step, leaders in a region with right clocks were 0.8 s apart. A fifth of their erased users got the sent value back, where none had before. `events/wrong_clocks_reorder_erasures_in_a_right_region.py` guards against that. A cure needs one lag that a region's nodes agree on, and that never falls at once.
 
-**What is left.** A few milliseconds remain in doubt, as a ping may take that much longer than a request. And a node must hear the fast region: after 6 s of silence its lag fades by 30 ms a second. So the clocks count again once a link has been cut for long, and before `finish-upgrade`. Passing lags on through a third region would cover the cut, but a lag would then echo between nodes long after its cause had gone. `TestClocksThatDifferReorderNothingAcrossACutLink` is expected to fail.
-
-**Tests.** `TestClocksThatDifferDoNotReorderASendAndAnErasure`, `TestTheLagFollowsTheDateOfTheFastestRegion`, and `events/skewed_send_revives_an_erased_user.py`.
+**Tests.** `TestClocksThatDifferDoNotReorderASendAndAnErasure` and `events/skewed_send_revives_an_erased_user.py` are expected to fail.

@@ -26,7 +26,7 @@ func (c *Cell) programEnv(partition []byte, seed uint64, now time.Duration) comm
 	earliest := date.Earliest.Milliseconds()
 	return command.Env{
 		Cluster: c.cluster.ID, Founding: c.env.Founding(), Partition: partition, Confined: true, Seed: seed, Format: c.format.Version(),
-		NowMillis: earliest, SpreadMillis: date.Latest.Milliseconds() - earliest, LagMillis: c.clock.Lag().Milliseconds(), Undated: !known,
+		NowMillis: earliest, SpreadMillis: date.Latest.Milliseconds() - earliest, Undated: !known,
 	}
 }
 

@@ -69,7 +69,6 @@ type Clock struct {
 	own       estimate  // of the machine's wall clock
 	witnesses []witness // the narrowest first
 	jury      jury
-	abroad    abroad
 	leaps     uint64
 
 	leaptAt, restlessUntil time.Duration
@@ -85,7 +84,6 @@ type state struct {
 	wallFloor time.Duration
 	// agreed is nil while the date is unknown, and recent is the last that was not.
 	agreed, recent *estimate
-	lag            time.Duration
 }
 
 // New returns a clock that has yet to hear from any other.
@@ -97,7 +95,7 @@ func New(region topology.Region, env Env, logger *slog.Logger) *Clock {
 
 func (c *Clock) beginEra() {
 	s, _ := c.measure()
-	s.era, c.witnesses, c.jury.jurors, c.abroad = Era(c.env.Random()), nil, nil, abroad{}
+	s.era, c.witnesses, c.jury.jurors = Era(c.env.Random()), nil, nil
 	if old := c.state.Load(); old != nil {
 		s.recent = old.recent
 	}
@@ -178,7 +176,7 @@ func (c *Clock) Tick() {
 	c.own.at = own.at
 	s.agreed = c.jury.review(c.agree(old.agreed), c.own)
 	if s.recent = old.recent; s.agreed != nil && s.agreed.spread() <= maxSpread {
-		s.recent, s.lag = s.agreed, c.abroad.lead(*s.agreed, own)
+		s.recent = s.agreed
 	}
 	c.state.Store(s)
 }

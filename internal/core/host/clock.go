@@ -75,20 +75,3 @@ func (h *Host) askTime(node topology.NodeID) {
 		h.outbox.add(node, transport.Control, 0, h.clock.Ask())
 	}
 }
-
-// askDate is askTime, which a host that dates writes extends to other regions' dates.
-func (h *Host) askDate(id topology.NodeID) {
-	if node, known := h.directory.Lookup(id); known && node.Region != h.cfg.Self.Region && len(h.cells) > 0 && h.Format() >= clock.LagSince {
-		h.outbox.add(id, transport.Control, 0, &clock.DateQuery{Query: *h.clock.Ask()})
-	} else {
-		h.askTime(id)
-	}
-}
-
-func (h *Host) hearTime(from topology.NodeID, m *clock.DateAnswer) {
-	if node, known := h.directory.Lookup(from); h.watchClock() && known {
-		h.clock.HearDate(node.Region, m)
-		h.clock.Hear(from, node.Region, &m.Answer)
-	}
-	h.noteAnswer(from)
-}

@@ -78,7 +78,7 @@ type directoryEnv struct {
 func (e directoryEnv) Send(to topology.NodeID, message wire.Value) {
 	e.host.outbox.add(to, transport.Control, 0, message)
 	if ping, ok := message.(*directory.Ping); ok && !ping.Answer {
-		e.host.askDate(to) // in the same frame, as are the answers
+		e.host.askTime(to) // in the same frame, as are the answers
 	}
 }
 

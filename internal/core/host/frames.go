@@ -33,7 +33,7 @@ var messages = wire.NewUnion(
 	&cell.Salvage{},
 ).Since(4, &founding.Query{}, &founding.Answer{}, &router.Floor{}).Since(5, &group.RemnantRequest{}, &group.RemnantResponse{}, &dispute.Statement{}, &dispute.Verdict{}).
 	Since(6, &stream.Hold{}, &stream.Query{}, &stream.Watermark{}, &directory.Barrier{}, &cell.Handover{}, &relay.Passed{}, &proxy.Reads{}).
-	Since(7, &watches.Question{}, &watches.Answer{}, &clock.DateQuery{}, &clock.DateAnswer{})
+	Since(7, &watches.Question{}, &watches.Answer{})
 
 // A frame is a head, and then a plain run of messages.
 const headBytes = wire.StampBytes + wire.FixedBytes

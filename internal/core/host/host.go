@@ -249,12 +249,11 @@ func (h *Host) Handle(e Event) {
 		h.links.Granted(m, h.env.Now())
 	case *clock.Query:
 		h.outbox.add(e.from, transport.Control, 0, h.clock.Answer(m))
-	case *clock.DateQuery:
-		h.outbox.add(e.from, transport.Control, 0, h.clock.AnswerDate(m))
-	case *clock.DateAnswer:
-		h.hearTime(e.from, m)
 	case *clock.Answer:
-		h.hearTime(e.from, &clock.DateAnswer{Answer: *m})
+		if node, known := h.directory.Lookup(e.from); h.watchClock() && known {
+			h.clock.Hear(e.from, node.Region, m)
+		}
+		h.noteAnswer(e.from)
 	default:
 		h.noteUnlistedSender(e.message)
 		if s := &h.shards[e.shard]; s.cell != nil || isForRouter(e) {

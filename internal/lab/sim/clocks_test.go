@@ -148,8 +148,7 @@ func TestOnlyCallsThatNeedTheTimeWaitForIt(t *testing.T) {
 	play(t, func(w *world) {
 		home := w.leader(usWest)
 		home.ignores = func(e host.Event) bool {
-			kind := reflect.ValueOf(e).FieldByName("message").Elem().Type()
-			return kind == reflect.TypeFor[*clock.Answer]() || kind == reflect.TypeFor[*clock.DateAnswer]()
+			return reflect.ValueOf(e).FieldByName("message").Elem().Type() == reflect.TypeFor[*clock.Answer]()
 		}
 		w.setClock(home, 50*time.Hour)
 		w.run(500 * millisecond)

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -10,29 +9,16 @@ import (
 	"github.com/homestead-db/homestead/internal/core/call"
 )
 
+// Each follows the other's reply by 20 ms. A send that has run before the erasure leaves no key either, so both outcomes are certain.
 func TestClocksThatDifferDoNotReorderASendAndAnErasure(t *testing.T) {
 	t.Parallel()
-	playOn(t, referenceLayout(), 2, sendsAndErasures(func(*world) {}))
-}
-
-func TestClocksThatDifferReorderNothingAcrossACutLink(t *testing.T) {
-	t.Parallel()
-	playBug(t, "send-revives-an-erased-receiver", referenceLayout(), "keys, want", sendsAndErasures(func(w *world) {
-		w.cut(slices.Concat(w.in(usWest), w.in(euWest)), bothWays, w.in(usEast))
-		w.run(40 * second)
-	}))
-}
-
-// sendsAndErasures has each follow the other's reply, by 20 ms. A send that has run before the erasure leaves no key either, so both outcomes are certain.
-func sendsAndErasures(fault func(*world)) func(*world) {
-	return func(w *world) {
+	playBug(t, "send-revives-an-erased-receiver", referenceLayout(), "keys, want", func(w *world) {
 		for region, skew := range []time.Duration{450 * millisecond, -450 * millisecond, 400 * millisecond, -400 * millisecond} {
 			for _, p := range w.in(topology.Region(region)) {
 				defer w.setClock(p, skew-p.life.origin%wallError)()
 			}
 		}
 		w.run(5 * second)
-		fault(w)
 		write := func(via *process, key string, commands ...[]string) {
 			c := callOf(call.Write, key, commands...)
 			w.callAll(via, c)
@@ -61,5 +47,5 @@ func sendsAndErasures(fault func(*world)) func(*world) {
 		}
 		w.run(8 * second)
 		all(checks...)()
-	}
+	})
 }

@@ -111,7 +111,7 @@ func erase(r *Runner, _ [][]byte) error {
 	r.dropLoading()
 	r.logErasure()
 	r.put(store.Outcomes, r.outcomeKey(nil), marker.Append(nil))
-	at := max(r.latest(), r.foremost(), r.erasedAt()+1) // later than the last, whatever the clock of the home that made that
+	at := max(r.latest(), r.erasedAt()+1) // later than the last, whatever the clock of the home that made that
 	r.put(store.Members, appendTombstoneKey(nil, r.env.Partition), binary.AppendUvarint(nil, uint64(at)))
 	r.purgeSenders(at)
 	switch {
