@@ -24,6 +24,8 @@ Models left these while testing or fixing. None has a script yet. "Seen" means t
 - `homestead nodes drain` exits if its node is silent for 3 s. The drain goes on.
 - In format 5, idle gateways may refuse bursts. A node that goes back to v0.6.0 and quickly forward again may count as moved.
 - Seen: `TestRegionCatchesUpOverSlowLinksWithoutWaste` takes 15.5 to 18 s by its seed, and allows 17.5, so any change may fail it.
+- Seen: `TestRegionsCellsTakeTurnsToCopy` fails in 9 of 57 seeds, as two cells copy over one link at once. Its own seed passes, but any change in the size of messages may fail it.
+- Without about 2 GiB to spare, a node leaves its older objects of history in the clear, and nothing reports that.
 - Seen: after a backup of format 7 is restored into format 6, nodes of v0.7.0 say that the `ONCE` id of a repeated `HS.SCAN` was used with other commands.
 
 ## Backups and imports
@@ -50,6 +52,8 @@ Models left these while testing or fixing. None has a script yet. "Seen" means t
 - Writes that match no feed are never held, so they can still push a feed's backlog out of the log.
 - Stored progress is merged, so two replicas that step in for a feed together, each ahead in a lane, may still stop each other for some seconds.
 - Two edits by hand of one of `init`'s files share a tag, so half a copy of one over the other passes.
+- If a shard has had an order, and its relay changes in the second after `finish-upgrade`, a feed may get that second's changes twice.
+- A tombstone from a fast clock that is told again after a gap may hide later writes from a feed. One stuck stream ends a replacement's wait for healthy feeds too.
 - Seen: over six clean stops, ioredis's cluster client got 1,357 `TRYAGAIN`s for blocking pops, and each stop took 12 s where 2 is usual.
 - Seen: Lua passes `0.00001234` to a command where Valkey passes `1.234e-5`, and `next(math)` is empty.
 - An `HS.ERASE` that is sent may fail the same sender's following sends with `ERASED`.
