@@ -8,4 +8,6 @@
 
 **Why two requests still fail.** A program that watches two users' keys sends the same bytes. It must be told, and its transaction must not run with half its `WATCH`.
 
-**Test.** `TestAWatchThatWasLeftInAPoolStrandsNobody`.
+**What failed.** At first a further failure hid that a `WATCH` had been replaced, and the next one began afresh. A model showed that with `clients/failed_watches_drop_a_good_one.py`.
+
+**Tests.** `TestAWatchThatWasLeftInAPoolStrandsNobody` and `TestFailedWatchesDropNoEarlierOne`.

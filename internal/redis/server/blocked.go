@@ -65,7 +65,7 @@ func (c *conn) executeBlocking(name []byte, spec *command.Spec, args [][]byte) {
 		case cause != nil:
 			c.refuse(refusal, cause)
 		case waiting.Err() != nil:
-			c.timeOut(name, spec, args, wait.Condition)
+			c.timeOut(name, spec, args, &wait)
 		case waiter.Refusal() != nil:
 			c.refuse(refusal, waiter.Refusal())
 		case waiter.StandsBack(isOthers), c.attempt(name, spec, args, inVain):
@@ -76,14 +76,16 @@ func (c *conn) executeBlocking(name []byte, spec *command.Spec, args [][]byte) {
 }
 
 // timeOut ends a wait. Saying that nothing came is a read like any other, and is refused where that would be.
-func (c *conn) timeOut(name []byte, spec *command.Spec, args, condition [][]byte) {
-	came := c.isMet(name, condition, func(out []byte, result *call.Result) []byte {
+func (c *conn) timeOut(name []byte, spec *command.Spec, args [][]byte, wait *command.Wait) {
+	came := c.isMet(name, wait.Condition, func(out []byte, result *call.Result) []byte {
 		if !wasRead(result) {
 			return appendResult(out, result)
 		}
 		return resp.AppendNullArray(out, c.resp3)
 	})
-	if came && c.attempt(name, spec, args, foundNothing) {
+	// If it is too late for a last pop, the first may still be fresh enough to stand for it.
+	stands := spec.Flags&command.Write != 0 && c.tooLateToPop() && c.now-c.waitEnd+wait.Timeout < c.server.limits.emptyTime
+	if came && (stands || c.attempt(name, spec, args, foundNothing)) {
 		c.work.out = resp.AppendNullArray(c.work.out, c.resp3)
 	}
 }
@@ -129,19 +131,19 @@ func (c *conn) attempt(name []byte, spec *command.Spec, args [][]byte, withhold 
 // dispatchForWait has all the calls that follow the end of a wait share the time of one request. But a pop that is
 // short of time may take its element and end in UNKNOWN. So it starts at once with a whole deadline, or not at all.
 func (c *conn) dispatchForWait(s shape) {
-	k, late, limit := &c.work.call, max(c.now-c.waitEnd, 0), c.server.limits.roomTimeout
-	if k.Kind.Changes() {
-		limit /= 10
-	} else {
-		k.Waited = late
+	k := &c.work.call
+	if !k.Kind.Changes() {
+		k.Waited = max(c.now-c.waitEnd, 0)
 	}
-	if late < limit {
+	if k.Waited < c.server.limits.roomTimeout && (!k.Kind.Changes() || !c.tooLateToPop()) {
 		c.dispatch(s)
 		return
 	}
 	s.readOnly = !k.Kind.Changes()
 	c.refuse(s, []byte("the timeout has passed, and there was no time for a last attempt"))
 }
+
+func (c *conn) tooLateToPop() bool { return c.now-c.waitEnd >= c.server.limits.roomTimeout/10 }
 
 // clientLeft reports whether the connection is known to have ended.
 func (c *conn) clientLeft() bool {

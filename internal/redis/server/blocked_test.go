@@ -242,8 +242,8 @@ func TestNoCallStartsLongAfterAWaitsTimeout(t *testing.T) {
 
 // Through another region a write needs nearly all its time. With less, it would take the job and end in UNKNOWN.
 func TestALastPopHasAWholeDeadlineOrDoesNotStart(t *testing.T) {
-	for late, want := range map[time.Duration]string{time.Minute: `["a" "job"]`, 10 * time.Minute: "-TRYAGAIN: the timeout has passed…"} {
-		r := startRig(t, func(_ *Options, l *limits) { l.roomTimeout = time.Hour })
+	for late, want := range map[time.Duration]string{time.Minute: `["a" "job"]`, 7 * time.Minute: "nil", 10 * time.Minute: "-TRYAGAIN: the timeout has passed…"} {
+		r := startRig(t, func(_ *Options, l *limits) { l.roomTimeout, l.emptyTime = time.Hour, 9*time.Minute })
 		p := r.dial()
 		r.backend.hold()
 		p.send("BLPOP a 0.001")

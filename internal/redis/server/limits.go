@@ -36,6 +36,8 @@ type limits struct {
 	probeTime time.Duration
 	// blindTime is how long a blocked client goes on waiting while its keys cannot be read. It outlasts a takeover.
 	blindTime time.Duration
+	// emptyTime is how long a pop that has found nothing may stand for a wait's answer, within the 2 s of any read.
+	emptyTime time.Duration
 	// pauseTime without a beat of the loops has the waiting requests refused.
 	pauseTime time.Duration
 }
@@ -52,6 +54,7 @@ var defaultLimits = limits{
 	roomTimeout:   time.Second,
 	expensiveTime: call.CellTimeout,
 	probeTime:     500 * time.Millisecond,
+	emptyTime:     1500 * time.Millisecond,
 	blindTime:     5 * time.Second,
 	pauseTime:     pauseTime,
 }

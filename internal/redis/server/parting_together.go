@@ -31,9 +31,27 @@ const (
 )
 
 // delayGreeting is for a client that has been idle through a restart, and so uses closed connections beside new ones.
+//
+// A pipeline finds each command's node in turn, and connects meanwhile. If another thread then takes a new map, its first
+// commands would meet the close here, and be sent again behind the rest. One whose greeting fails is begun again.
 func (c *conn) delayGreeting(spec *command.Spec, args [][]byte) {
-	if spec.Name == "client" && len(args) == 4 && is(args[2], "lib-name") && (library.Greeting{Library: string(args[3])}).Traits().Has(library.ClosesTogether) {
-		c.awaitAtMost(refreshTime, func() bool { return false })
+	if spec.Name != "client" || len(args) != 4 || !is(args[2], "lib-name") || !(library.Greeting{Library: string(args[3])}).Traits().Has(library.ClosesTogether) {
+		return
+	}
+	c.awaitAtMost(refreshTime, func() bool { return c.server.closing.Err() != nil })
+	if _, sent := c.server.sentAway.Load(c.host()); sent {
+		c.abort()
+	}
+}
+
+// delayMap precedes such a client's map. Once that names another node, its host's other processes get a moment to connect
+// and ask too. Then no greeting from there succeeds, and the pipelines that have connected get a moment to be sent.
+func (c *conn) delayMap() {
+	never := func() bool { return false }
+	if c.awaitAtMost(refreshTime, never); c.server.closing.Err() != nil {
+		c.awaitAtMost(refreshTime, never)
+		c.server.sentAway.Store(c.host(), struct{}{})
+		c.awaitAtMost(refreshTime, never)
 	}
 }
 

@@ -134,3 +134,15 @@ func TestAStopDoesNotWaitForAllStandaloneLoadersAtOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestAClosedNodeGreetsNoRedisPyOnAHostThatHasANewMap(t *testing.T) {
+	r := startRoutedRig(t, nil)
+	r.closeHeld()
+	r.dialAs("redis-py").play("CLUSTER SLOTS -> …")
+	p := r.dial()
+	p.send("CLIENT SETINFO LIB-NAME redis-py")
+	if v, err := p.next(); err == nil {
+		t.Errorf("got %v, and so the rest of its pipeline may go to another node", v)
+	}
+	r.dialAs("go-redis")
+}

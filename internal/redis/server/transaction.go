@@ -29,6 +29,8 @@ type transaction struct {
 	astray bool
 	// doubted says that it has displaced a WATCH which may have been meant for it, and so counts as a conflict.
 	doubted bool
+	// leftOver says that it has replaced a WATCH which held in another partition. It always has an obstacle.
+	leftOver bool
 
 	commands [][][]byte
 	writes   bool
@@ -181,12 +183,13 @@ func (c *conn) watch(keys [][]byte) error {
 		if c.stopped.Load() {
 			return nil
 		}
-		c.transaction().obstacle = errClosing
+		c.transaction()
+		c.tx.obstacle, c.tx.leftOver = errClosing, leftOver
 		return errClosing
 	}
 	tx := c.tx
 	if tx.doubted = tx.doubted || displaces; leftOver {
-		tx.obstacle = errLeftOver
+		tx.obstacle, tx.leftOver = errLeftOver, true
 	}
 	var err error = errCrossSlot
 	if tx.join(keys) {
@@ -216,7 +219,7 @@ func (c *conn) abandonsWatchFor(keys [][]byte) bool {
 
 // watchedAcross reports whether a WATCH has followed one that holds in another partition, so that EXEC must fail.
 func (tx *transaction) watchedAcross() bool {
-	return errors.Is(tx.obstacle, errLeftOver) || len(tx.watches) > 0 && errors.Is(tx.obstacle, errCrossSlot)
+	return tx.leftOver || len(tx.watches) > 0 && errors.Is(tx.obstacle, errCrossSlot)
 }
 
 func (tx *transaction) captured(out []byte, keys [][]byte, result *call.Result) []byte {

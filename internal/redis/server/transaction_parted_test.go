@@ -283,3 +283,7 @@ func TestAWatchThatWasLeftInAPoolStrandsNobody(t *testing.T) {
 			setB + " -> -TRYAGAIN: …another slot…\nWATCH b -> OK\n" + setBRuns)
 	}
 }
+
+func TestFailedWatchesDropNoEarlierOne(t *testing.T) {
+	startRig(t, nil).dial().play("WATCH b -> OK\nWATCH a -> -CROSSSLOT…\nWATCH c d -> -CROSSSLOT…\nWATCH {b}2 -> OK\n" + setB + " -> -TRYAGAIN…")
+}
