@@ -342,14 +342,14 @@ func isCounter(w store.Write) bool {
 	return w.Space == store.Members && bytes.HasPrefix(w.Key, []byte(counterPrefix))
 }
 
-// loadOfSends stores such a write for a whole restore, or a counter for an import. That leaves one alone that is in use.
+// loadOfSends stores such a write for a whole restore, or a counter for an import. That counts as a send, since the source's
+// counter misses what format 6 has received, and one that is here may be from before the source's latest sends.
 func (r *Runner) loadOfSends(w store.Write) error {
 	if name, _ := Owner(w.Slot, w.Space, w.Key); !bytes.Equal(name, r.env.Partition) {
 		return errLoadMalformed
 	} else if isCounter(w) && !r.env.Fenced {
-		if _, found := r.load(w.Space, w.Key); found {
-			return nil
-		}
+		r.advanceCounter()
+		return nil
 	}
 	if bytes.HasPrefix(w.Key, []byte(outboxPrefix)) {
 		var s event.Send

@@ -1,6 +1,7 @@
 package command
 
 import (
+	"encoding/binary"
 	"fmt"
 	"math"
 	"slices"
@@ -120,11 +121,16 @@ func TestAUserWhoseSendsHaveArrivedMayBeNewToACluster(t *testing.T) {
 	}
 }
 
-func TestAnImportedCounterReplacesNoneThatIsInUse(t *testing.T) {
+// The source's counter may miss what format 6 received, and one that is here may be an earlier import's or a whole restore's.
+func TestAnImportCountsAsASend(t *testing.T) {
 	h := newHome(t)
-	for _, counter := range []string{"first", "second"} {
-		h.words("HS.LOAD", "{p}", "0", "0", LoadPut, store.AppendPut(nil, CounterWrite(h.env.Partition, []byte(counter))))
-		h.check("hs.load {p} 0 0 counter first", "+OK")
+	backedUp := string(binary.AppendUvarint(nil, 7))
+	for range 2 {
+		h.words("HS.LOAD", "{p}", "0", "0", LoadPut, store.AppendPut(nil, CounterWrite(h.env.Partition, []byte(backedUp))))
+		if reply := h.words("HS.LOAD", "{p}", "0", "0", LoadCounterIfAny, backedUp); !strings.HasPrefix(reply, "-"+LoadSendsCode) {
+			t.Errorf("a backup from before the import gives %q", reply)
+		}
+		backedUp = string(Loadable(h.contents(), nil, 0).Counter)
 	}
 }
 
