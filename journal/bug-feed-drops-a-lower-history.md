@@ -10,6 +10,8 @@
 
 **A second order.** A model that tested this put the stream's own shard back on snapshots from before the first order. That brought the old cursor back, and the source had no cause to repair again. So each batch now has the date of its shard's last order, and a stream forgets a cursor that is from before it. The script does that with `--twice`.
 
-**Cost.** The changes since the shard's stored progress may come again after the `GAP`. The date needs format 7. If a shard has had an order, and its relay changes in the second after `finish-upgrade`, that second's changes may come twice.
+At first that was the date of any order, even one under v0.7.0, which no stream had stored. So every stream forgot its cursor at `finish-upgrade`, and a relay that took over just then repeated changes under new versions. A model showed that with `events/finish_upgrade_replays_a_feed.py`. The shard's progress now says which date the streams were given: `TestABatchHasTheDateOnlyOfAnOrderThatItsStreamHasStored`.
+
+**Cost.** The changes since the shard's stored progress may come again after the `GAP`. The date needs format 7, so a second order is not covered if the first came before `finish-upgrade`.
 
 **Tests.** `TestAStreamTakesANewHistoryThatBeginsJustBelowItsCursor`, `TestAStreamThatMissedAnOrderTakesTheNewHistory`, `TestAnOrderThatGaveUpNoChangeRepeatsNone`, and that script.

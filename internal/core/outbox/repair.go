@@ -19,6 +19,7 @@ import (
 type repair struct {
 	*Relay
 	rollback lane.Date
+	stamped  lane.Date // the same, if the streams are to store it
 	catalog  event.Catalog
 	// untold has the partitions of the streams that have yet to get their gap. It is nil until the catalogs are back.
 	untold map[string]bool
@@ -36,12 +37,12 @@ type repair struct {
 
 func (r *Relay) needsRepair() bool { return r.replica.Lanes().RolledBack() > r.progress.Rollback }
 
-// stamp returns the Rollback of a batch.
+// stamp returns the Rollback of a batch. A stream that lacks it forgets its cursor, so it is never that of an order from before format 7.
 func (r *Relay) stamp() lane.Date {
-	if r.replica.FormatVersion() < event.ErasuresSince {
-		return 0
+	if r.repair != nil {
+		return max(r.progress.Stamp, r.repair.stamped)
 	}
-	return r.replica.Lanes().RolledBack()
+	return r.progress.Stamp
 }
 
 var errUntold = errors.New("it has yet to be told that data was given up")
@@ -82,7 +83,10 @@ func (p *repair) writeCatalogs() []*call.Call {
 }
 
 func (p *repair) interruptStreams() (calls []*call.Call) {
-	batch := event.Encode(&event.Batch{Shard: p.shard, End: event.Cursor(p.applied()), Rollback: p.stamp()})
+	if p.replica.FormatVersion() >= event.ErasuresSince {
+		p.stamped = p.rollback
+	}
+	batch := event.Encode(&event.Batch{Shard: p.shard, End: event.Cursor(p.applied()), Rollback: p.stamped})
 	for _, f := range p.catalog.Feeds {
 		for number := 0; number < f.Streams && !f.Retired; number++ {
 			calls = append(calls, streamCall(call.Write, event.Interrupt, &f, number, batch))
@@ -100,7 +104,7 @@ func (p *repair) interruptStreams() (calls []*call.Call) {
 }
 
 func (p *repair) finish() []*call.Call {
-	return []*call.Call{p.advanceCall(&event.Progress{Rollback: p.rollback})}
+	return []*call.Call{p.advanceCall(&event.Progress{Rollback: p.rollback, Stamp: p.stamped})}
 }
 
 func (p *repair) tick(now time.Duration) {

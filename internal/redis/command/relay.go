@@ -32,7 +32,7 @@ func (r *Runner) runRelay(words [][]byte) (err error) {
 		result = event.Encode(r.catalog())
 	case op == event.ReadProgress:
 		p := r.progress()
-		p.Stragglers, p.Undone, p.Retold = nil, 0, 0 // which a gateway of format 6 could not read
+		p.Stragglers, p.Undone, p.Retold, p.Stamp = nil, 0, 0, 0 // which a gateway of format 6 could not read
 		result = event.Encode(p)
 	case op != event.Untended && !r.writable:
 		err = errNotAtHome

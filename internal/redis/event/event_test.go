@@ -23,7 +23,7 @@ func TestAValueTakesFormat7OnlyIfItHasTo(t *testing.T) {
 	for want, got := range map[string][]byte{
 		"870000" + strings.Repeat("000000"+zeros, 2) + "00010001020300040000": Encode(part),
 		"8700000000" + zeros + "010203" + zeros + "040000000000000005":        Encode(&Source{Partial: cursor, Changes: [8]int{4}, Rollback: 5}),
-		"8700000000" + zeros + "000000010203" + zeros + "0104050607":          Encode(&Progress{Front: cursor, Stragglers: []Stream{{4, 5}}, Undone: 6, Retold: 7}),
+		"8700000000" + zeros + "000000010203" + zeros + "010405060708":        Encode(&Progress{Front: cursor, Stragglers: []Stream{{4, 5}}, Undone: 6, Retold: 7, Stamp: 8}),
 		"8700010000000102030401": Encode(&Dropped{Catalog{Version: 1}, []uint64{2}, 3, 4, true}),
 		"8600010000":             Encode(&Dropped{Catalog: Catalog{Version: 1}}),
 	} {
@@ -40,7 +40,7 @@ func TestEncodingsArePinned(t *testing.T) {
 		"8600010102030170":               &Event{Erased, []FeedID{2}, 3, []byte("p")},
 		"860001700171010201010163":       &Send{[]byte("p"), []byte("q"), 1, 2, true, [][]byte{[]byte("c")}},
 		"8600010102016601012a0304010005": &Catalog{1, []Feed{{2, "f", [][]byte{[]byte("*")}, 3, 4, true, false}}, 5, NeverRaised},
-		"86000102030000000000000000000000000000000000000000000109010405": &Progress{cursor, []Scan{{4, 5}}, true, 9, Cursor{}, nil, 0, 0},
+		"86000102030000000000000000000000000000000000000000000109010405": &Progress{cursor, []Scan{{4, 5}}, true, 9, Cursor{}, nil, 0, 0, 0},
 	} {
 		decoded := reflect.New(reflect.TypeOf(v).Elem()).Interface().(wire.Value)
 		if got := fmt.Sprintf("%x", Encode(v)); got != want || Decode(Encode(v), decoded) != nil || !reflect.DeepEqual(decoded, v) {

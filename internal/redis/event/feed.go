@@ -150,6 +150,8 @@ type Progress struct {
 	// Undone rises whenever an order may have cost some stream its last changes. Retold is the last value
 	// since which every stream has been given the shard's erasures again.
 	Undone, Retold lane.Date
+	// Stamp is the last Rollback that the streams have stored too, which they do from format 7.
+	Stamp lane.Date
 }
 
 // A Stream is one of a feed's.
@@ -158,7 +160,9 @@ type Stream struct {
 	Number int
 }
 
-func (p *Progress) needsFormat7() bool { return len(p.Stragglers) > 0 || p.Undone > 0 || p.Retold > 0 }
+func (p *Progress) needsFormat7() bool {
+	return len(p.Stragglers) > 0 || p.Undone > 0 || p.Retold > 0 || p.Stamp > 0
+}
 
 // A Scan is how far a feed's snapshot has come.
 type Scan struct {
@@ -187,6 +191,7 @@ func (p *Progress) Code(c *wire.Codec) {
 		})
 		wire.Int(c, &p.Undone)
 		wire.Int(c, &p.Retold)
+		wire.Int(c, &p.Stamp)
 	}
 }
 
@@ -208,7 +213,7 @@ func (p *Progress) Raise(other *Progress) {
 		p.Front, p.Stragglers = Cursor{}, nil
 	}
 	p.Sends, p.Rollback = p.Sends || other.Sends, max(p.Rollback, other.Rollback)
-	p.Undone, p.Retold = max(p.Undone, other.Undone), max(p.Retold, other.Retold)
+	p.Undone, p.Retold, p.Stamp = max(p.Undone, other.Undone), max(p.Retold, other.Retold), max(p.Stamp, other.Stamp)
 	for _, scan := range other.Scans {
 		if scan.Cursor > p.Scanned(scan.Feed) {
 			p.Scans = append(slices.DeleteFunc(p.Scans, func(s Scan) bool { return s.Feed == scan.Feed }), scan)
@@ -227,7 +232,7 @@ type Batch struct {
 	Entries []Entry
 	// Erasures are the shard's recent ones, as a gap may have some.
 	Erasures []Erasure
-	// Rollback is the date of the shard's last order to give up data.
+	// Rollback is the shard's Progress.Stamp, or the one that it is about to get.
 	Rollback lane.Date
 }
 
