@@ -126,6 +126,10 @@ func (r *Runner) runOnFeed(op event.Op, key, feed, batch []byte) (result []byte,
 	if restored && op != event.Untended {
 		s.founding, s.lost = r.env.Founding, s.takeID()
 		s.saveSummary()
+		if note := r.dropped(); r.env.Format >= event.GroupsSince { // and so does a group that the copy lacks
+			note.Restored, note.Millis, note.Sequence = true, 0, 0
+			r.noteDropped(note, nil)
+		}
 	}
 	dropped := s.feed > f.ID || s.feed < f.ID && event.FeedID(r.dropped().Version) >= f.ID
 	unopened := s.feed < f.ID && !dropped
