@@ -26,7 +26,11 @@ The sixth stopped only if most copies differed, so it followed a source back to 
 
 The seventh judged each primary of a cluster by its own history. A model that tested it let `valkey-cli --cluster fix` give a dead primary's slots to the others, and the import deleted those copies (`import_deletes_a_dead_primarys_copies.py`). Now every key is read first if any earlier primary has no successor, and an offset vouches only for a successor with the same slots. A primary that was emptied on purpose looks the same, so an import needs the operator's word after that too, if the source is being written to.
 
-It also noted only deletions, as a key that has expired would do so in any snapshot. But an older snapshot may have it without that expiry (`import_revives_a_key_that_was_made_to_expire.py`).
+Counting primaries missed one that came and went between two runs (`resumed_import_deletes_an_added_primarys_copies.py`). A resumed import now reads first if any primary's slots, epoch or count of `MIGRATE` commands has changed. Within a run it relies on its surveys to see such a primary, or no import could follow a busy cluster through a resharding.
+
+Comparing expiries to the millisecond made every expiring key of Redis 6 differ (`redis6_expiries_pass_for_lost_data.py`). They now get the same allowance as in the comparison.
+
+The seventh also noted only deletions, as a key that has expired would do so in any snapshot. But an older snapshot may have it without that expiry (`import_revives_a_key_that_was_made_to_expire.py`).
 
 It also knew a Homestead by its fingerprint, which a new founding keeps (`refounded_source_deletes_the_copies.py`). Now each survey passes a session token to every shard, and `BADTOKEN` makes the source another server. At first the state file lacked the token, so a resumed import deleted the copies that a restored source lacked (`resumed_import_trusts_a_refounded_source.py`). Now the token is the source's id. `TestAHomesteadThatRefusesItsTokenIsAnotherServer` and `TestAnImportKnowsItsSource` show these two.
 

@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"net"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/redis/go-redis/v9"
 
@@ -246,6 +248,40 @@ func TestAnImportNeverFollowsItsSourceBack(t *testing.T) {
 		m.start().expect(false, mayHaveGoneBack)
 		m.expectHere(1, "GET", key)
 	}, "--cluster-enabled", "yes")
+
+	w.runMove("to one whose slot was with another primary while no run looked", func(m *move) {
+		const key = "in the brief one"
+		brief, slot := valkeytest.Start(m, "--cluster-enabled", "yes"), m.source.ClusterKeySlot(m.Context(), key).Val()
+		m.there("CLUSTER", "ADDSLOTSRANGE", 0, 16383)
+		m.must(brief.Do(m.Context(), "CLUSTER", "SET-CONFIG-EPOCH", 1).Err())
+		m.there("CLUSTER", "SET-CONFIG-EPOCH", 2)
+		m.awaitText("OK", m.source, "SET", key, 1)
+		m.follow().kill()
+		m.meet(brief)
+		m.must(brief.Do(m.Context(), "CLUSTER", "SETSLOT", slot, "IMPORTING", m.source.Do(m.Context(), "CLUSTER", "MYID").Val()).Err())
+		host, port, _ := net.SplitHostPort(brief.Addr)
+		m.awaitText("OK", m.source, "MIGRATE", host, port, key, 0, 60_000)
+		_ = brief.ShutdownNoSave(m.Context()) // which has no reply
+		m.start().expect(false, mayHaveGoneBack)
+		m.expectHere(1, "GET", key)
+	}, "--cluster-enabled", "yes")
+
+	w.runMove("but it goes on with a Redis 6 that has kept its data, though no two readings of an expiry agree", func(m *move) {
+		var readings atomic.Int64
+		m.interpose(func(words []string, reply string) string {
+			if words[0] == "pttl" {
+				time.Sleep(time.Duration(readings.Add(1)) * 5 * time.Millisecond)
+			} else if before, after, found := strings.Cut(reply, "redis_version:"); found {
+				return before + "redis_version:6" + after[1:]
+			}
+			return reply
+		})
+		m.there("SET", "in a day", 1, "EX", 86400)
+		m.there("SAVE")
+		run := m.follow()
+		m.source.Restart(m)
+		run.cutOver().expect(true, "Checking what the source still has", equals)
+	})
 
 	w.runMove("but it goes on with one that had everything, whatever has changed since", func(m *move) {
 		replica := m.addReplica()

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"github.com/homestead-db/homestead/internal/lab/knownbug"
 	"github.com/homestead-db/homestead/internal/transfer/load"
 )
 
@@ -176,4 +177,20 @@ func TestALedgerKnowsOnlyAServerThatHasAllItHasCopied(t *testing.T) {
 	if err := l.close(); err != nil {
 		t.Error(err)
 	}
+}
+
+func TestARunNoticesAPrimaryThatCameAndWentBetweenItsSurveys(t *testing.T) {
+	l, err := openLedger(t.TempDir()+"/state", "job")
+	if err != nil {
+		t.Fatal(err)
+	}
+	survey := func(slotsID string) []*load.Part {
+		return []*load.Part{{IDs: []string{"history", slotsID}, SlotsID: slotsID}}
+	}
+	l.noteSource(survey("before any MIGRATE"))
+	knownbug.Expect(t, "import-from-an-emptied-server", func(t testing.TB) {
+		if len(l.strangers(survey("with its slots back, and empty"))) == 0 {
+			t.Error("it would delete the copies of the keys that left")
+		}
+	})
 }

@@ -62,6 +62,8 @@ type ledger struct {
 	walk  uint32
 	// histories has the hashes of the source's present ids, each with an offset beyond which nothing has been copied.
 	histories map[uint64]int64
+	// surveyed says that this run has noted them.
+	surveyed bool
 	// parts counts those that the ids are of.
 	parts int
 	// memory is that of the source's parts. Each byte has a record, with its place for a hash.
@@ -321,6 +323,7 @@ func (l *ledger) noteSource(parts []*load.Part) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	present := map[uint64]bool{}
+	l.surveyed = true
 	for _, part := range parts {
 		for _, id := range part.IDs {
 			hash := xxhash.Sum64String(id)
@@ -370,7 +373,11 @@ func (l *ledger) strangers(parts []*load.Part) []*load.Part {
 func (l *ledger) continues(part *load.Part) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	for _, id := range part.IDs {
+	ids := part.IDs
+	if part.SlotsID != "" && !l.surveyed { // Between two runs, its keys may have been with a primary that has come and gone.
+		ids = []string{part.SlotsID}
+	}
+	for _, id := range ids {
 		if _, known := l.histories[xxhash.Sum64String(id)]; known {
 			return true
 		}

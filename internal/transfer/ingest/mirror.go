@@ -183,18 +183,24 @@ func (p *pass) settleCreations(ctx context.Context, tasks []*task) error {
 
 // difference says how a key of the cluster is not what it should be, if it is not.
 func (j *job) difference(t *task, got *load.Item) string {
-	const driftMillis = 250 // of the source's clock, between two readings of a key
-	switch late := got.ExpiresAt - t.want.ExpiresAt; {
+	switch {
 	case got.Type == 0 && t.want.Type != 0:
 		return "no copy in the cluster"
 	case got.Type != 0 && t.want.Type == 0:
 		return "no original in the source"
 	case !t.want.Equal(&got.Value):
 		return "another value"
-	case late != 0 && (t.doubt == 0 || late < -t.doubt-driftMillis || late > j.doubt.Load()+driftMillis):
+	case !j.hasExpiry(t, got.ExpiresAt):
 		return "another time to live"
 	}
 	return ""
+}
+
+// hasExpiry reports whether a copy's expiry is that of its key, as nearly as the source tells.
+func (j *job) hasExpiry(t *task, expiresAt int64) bool {
+	const driftMillis = 250 // of the source's clock, between two readings of a key
+	late := expiresAt - t.want.ExpiresAt
+	return late == 0 || t.doubt != 0 && late >= -t.doubt-driftMillis && late <= j.doubt.Load()+driftMillis
 }
 
 // mirror makes the cluster's keys what the readings are.

@@ -3,6 +3,7 @@ package ingest
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/homestead-db/homestead/internal/base/progress"
@@ -58,7 +59,11 @@ func (j *job) mayUndo(t *task) bool {
 	case gone:
 		return t.claim.until >= j.soon()
 	}
-	return !t.claim.covers(t.want.Digest())
+	want := *t.want
+	if want.ExpiresAt != 0 && t.claim.until != math.MaxInt64 && j.hasExpiry(t, t.claim.until) {
+		want.ExpiresAt = t.claim.until
+	}
+	return !t.claim.covers(want.Digest()) && !t.claim.covers(t.want.Digest())
 }
 
 func (j *job) servedBy(parts []*load.Part, name []byte) bool {

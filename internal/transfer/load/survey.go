@@ -27,6 +27,8 @@ type Part struct {
 	Client *redis.Client
 	// IDs name its history of writes. A server that shares none with an earlier one need not have that one's data.
 	IDs []string
+	// SlotsID is the one of them that changes whenever keys or slots move between a cluster's primaries.
+	SlotsID string
 	// Offset is how far it has come in that history. It counts only if the part Replicates.
 	Offset     int64
 	Replicates bool
@@ -182,7 +184,8 @@ func describe(ctx context.Context, node *redis.Client, inCluster bool) (p *Part,
 	p.notePredecessor(p.info)
 	p.Version = fmt.Sprintln(p.info["run_id"], p.info["master_replid"], calls(p.info, "swapdb"), p.info["cluster_my_epoch"], p.slots)
 	if inCluster { // as keys may have left and come back, with no trace in the slots
-		p.Version += calls(p.info, "migrate")
+		p.SlotsID = fmt.Sprintln(p.info["run_id"], p.info["cluster_my_epoch"], p.slots, calls(p.info, "migrate"))
+		p.Version, p.IDs = p.Version+p.SlotsID, append(p.IDs, p.SlotsID)
 	}
 	p.Reaps = p.info["role"] == "master" && p.info["paused_actions"] == "none"
 	p.clock, err = readClock(func() (int64, error) {
