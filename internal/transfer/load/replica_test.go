@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/redis/go-redis/v9"
+
+	"github.com/homestead-db/homestead/internal/lab/knownbug"
 )
 
 func TestAClientThatFetchedASnapshotIsNoLostReplica(t *testing.T) {
@@ -20,4 +22,14 @@ func TestAClientThatFetchedASnapshotIsNoLostReplica(t *testing.T) {
 			t.Errorf("once a peer with port %s is gone, the result is %v", port, err)
 		}
 	}
+}
+
+func TestASuccessorWithFewerSlotsGoesOnFromItsPrimary(t *testing.T) {
+	primary, successor := &Part{slots: []string{"0-5000"}}, &Part{slots: []string{"0-4999"}}
+	successor.notePredecessor(map[string]string{"master_replid2": "history", "second_repl_offset": "100"})
+	knownbug.Expect(t, "moved-slot-and-failover-stop-an-import", func(t testing.TB) {
+		if successor.Predecessor != primary.historyID("history") {
+			t.Error("its offset does not count")
+		}
+	})
 }
