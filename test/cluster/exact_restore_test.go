@@ -187,6 +187,9 @@ func TestRestoringOneUserKeepsTheTotalOfTheirSends(t *testing.T) {
 	moved.expectTool(false, "add --break-sends", append(there, "large", "--replace")...)
 	moved.expectTool(false, "add --break-sends", append(there, "large", "--match", "*1")...)
 	moved.expectTool(true, "of 1 partition", append(there, "bob", "--replace")...) // who is new
+	moved.expectTool(true, "of 1 partition", append(there, "large", "--replace", "--break-sends")...)
+	moved.surely(usWest, "HS.LOAD", "{large}", 3, 0, "fence", "*") // as if that had been killed
+	moved.expectTool(false, "add --break-sends", append(there, "large", "--replace")...)
 	w.expectTool(true, "of 3 partitions", append(restore, "--match", "*", "--break-sends")...)
 	w.awaitText("[-5][5][<nil>]", balances)
 

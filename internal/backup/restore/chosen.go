@@ -16,6 +16,7 @@ import (
 	"github.com/homestead-db/homestead/internal/backup/archive"
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/redis/command"
+	"github.com/homestead-db/homestead/internal/storage/store"
 	"github.com/homestead-db/homestead/internal/transfer/load"
 )
 
@@ -234,11 +235,14 @@ func (s *sender) putUnkeyed(to *load.Server, u *user) error {
 // replaceInSteps is for a user who is too large for one write.
 func (s *sender) replaceInSteps(to *load.Server, u *user) error {
 	nonce := mathrand.Uint64() | 1
-	fence := u.step(nonce, command.LoadFence, s.Pattern)
-	if u.replaces {
-		return s.writeFenced(to, u, nonce, once(u, s.unlessSent(u, fence)...))
+	fence := []load.Command{u.step(nonce, command.LoadFence, s.Pattern)}
+	if s.foreign && s.BreakSends { // or else a later restore would take the fence for that of a user who is new
+		fence = append(fence, u.step(nonce, command.LoadPut, store.AppendPut(nil, command.CounterWrite(u.name, nil))))
 	}
-	return s.writeFenced(to, u, nonce, s.write(u, 0, s.afterRoom(u, fence)...))
+	if u.replaces {
+		return s.writeFenced(to, u, nonce, once(u, s.unlessSent(u, fence...)...))
+	}
+	return s.writeFenced(to, u, nonce, s.write(u, 0, s.afterRoom(u, fence...)...))
 }
 
 // inherit finishes a user, if a whole restore that was given up has left them half written.
