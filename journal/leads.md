@@ -33,7 +33,7 @@ Models left these while testing or fixing. None has a script yet. "Seen" means t
 - A restored copy that leaves out a standby node may dial the real one for its status.
 - An import without the `admin` right, into one shard and through its leader, dies with that node.
 - Through a gateway alone, a whole restore cannot see the `ONCE` ids of a cluster that `restore-folders` filled and that was then emptied.
-- A group that is younger than a copy of folders gets no `GAP` after `restore-folders`, if its stream had no entry then.
+- An import does not store a promotion that it sees before its first write. After an expiry, a key that `--skip` left out may make a clean restart of the source look like a loss.
 - Replacing every node drops the log that a stalled `[backup]` has yet to read.
 - `restore --other-cluster` copies an erasure's tombstone, which may hide that user from the target's earlier backups.
 - Seen once: `homestead_purges_due` was still 1 on two nodes 150 s after an outage of the bucket and a wipe.
@@ -43,7 +43,8 @@ Models left these while testing or fixing. None has a script yet. "Seen" means t
 ## Clients, feeds and sends
 
 - The cure for an idle asyncio client's repeats rests on a delay of 0.1 s. A loop that was slowed by 0.3 s a turn repeated nothing, in one run.
-- The test of planned steps has never passed whole with `-every-step`. redis-py resends a bulk load one write at a time, which outlasts the test's two minutes. With a longer wait, 14 of 16 steps passed. Then one task of node-redis's cluster client had no write confirmed for two minutes, while that client was told that earlier requests for a moved slot were still waiting.
+- The test of planned steps has not passed whole with `-every-step`. On four saturated cores it passed 15 of 16 steps, and then a node that was added again got no lead for two minutes, probably as it was starved of processors.
+- A sender that halts for 250 ms amid a pipeline during a stop may send the rest again one request at a time. Seen twice: a blocking cluster pipeline with `EVAL` raised `ConnectionError` at a stop, and ran nothing.
 - A gateway that cannot reach one node may stay slow, though ready. A load balancer that sends ioredis to another region should lose its `WATCH` unnoticed.
 - Seen: `TestLibrariesWorkUnchanged` fails in redis-py's `Lock` if its host stops for 2 s.
 - Seen: a change of peer authority gives gateways' clients `UNKNOWN`, if both authorities have one name and no key id.
@@ -52,7 +53,7 @@ Models left these while testing or fixing. None has a script yet. "Seen" means t
 - Writes that match no feed are never held, so they can still push a feed's backlog out of the log.
 - Stored progress is merged, so two replicas that step in for a feed together, each ahead in a lane, may still stop each other for some seconds.
 - Two edits by hand of one of `init`'s files share a tag, so half a copy of one over the other passes.
-- If a shard has had an order, and its relay changes in the second after `finish-upgrade`, a feed may get that second's changes twice.
+- If a shard's order came before `finish-upgrade`, and a stream's shard later goes back to a snapshot from before it, the stream may pass over that shard's changes.
 - A tombstone from a fast clock that is told again after a gap may hide later writes from a feed. One stuck stream ends a replacement's wait for healthy feeds too.
 - Seen: over six clean stops, ioredis's cluster client got 1,357 `TRYAGAIN`s for blocking pops, and each stop took 12 s where 2 is usual.
 - Seen: Lua passes `0.00001234` to a command where Valkey passes `1.234e-5`, and `next(math)` is empty.
