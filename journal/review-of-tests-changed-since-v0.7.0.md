@@ -93,3 +93,22 @@ These had no second reader before. None is looser.
 - `operator/drill_without_one_node_joins_production.py` ignores errors as it cleans up.
 
 The other tests that were looser than they need be are strict again. `TestAnOrderGivesUpSuchACopy` keeps the receipt from before the old disks. `TestEveryListedMomentIsExactOrTheDamageIsNamed` leaves stray lists out of its draw, and excuses no loss. The three lost cases are back: an import from Homestead without `--tag`, a resumption without a token, and old folders on their old machines with their notes. That last is drawn as it was at first, without an earlier order or a whole region's return. With those it fails, as such machines may ask for no order, and so [pass for the latest](bug-snapshots-from-the-latest-run.md#what-is-left). It passed 350 seeds.
+
+### From 9867f2cb
+
+Models that had written none of these changes read them. Tests that only gained cases are left out.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `TestAGroupThatWasLostWithItsFeedResumesWithAGap` | After a restore, a new group that resumes must get `GAP`. | The old test was right. That behaviour was [traded away](bug-restarted-consumer-misses-a-new-feed.md#a-group-that-is-younger-than-the-backup), and the manual says so. |
+| `TestAValueTakesFormat7OnlyIfItHasTo` | One value had two new fields, so neither was pinned alone. | It was looser, and has its old case back. |
+| The simulation's operator | It empties the folders of an earlier founding that had no write on record. | Looser, and rightly, as the runbook has the operator do so. |
+| `unmountAddedRegion` | The notes return with the folders. | Its check of safety is the same. Without the notes, such folders look just like snapshots, and must now wait. |
+| `outrankForGood` | The old disk comes 10 s late. | The old fault is now served, which a new test demands. |
+| `operator/unwritable_cache_blames_the_last_folder.py` | A node must not catch up until its note is mended. | The old script contradicted the manual. |
+| `import/import_through_one_node_never_finishes.py` | It wants a refusal, and then success with `--keys-only`. | The old one accepted the loss of `ONCE` ids. |
+| `TestFormat6GetsNoNoteOfAFeed` | Deleted. | Format 6 no longer takes a whole restore. |
+| `restore/restored_buyer_gets_money_back.py --old` | Before `finish-upgrade`, all are refused without `--break-sends`. | That is the new rule. Its second half still tests the finding of sends. |
+| The tests that search a history bucket | They decrypt the objects, and fail on one that they cannot. | As strict. |
+| `queuesOnly` | It ignores a report's digest, which now has a random epoch. | All else is still compared. |
+| `events/feed_goes_silent_after_an_order.py` | It waits 40 s, from 30. | No promise bounds that. |

@@ -25,6 +25,7 @@ func TestAValueTakesFormat7OnlyIfItHasTo(t *testing.T) {
 		"8700000000" + zeros + "010203" + zeros + "040000000000000005":        Encode(&Source{Partial: cursor, Changes: [8]int{4}, Rollback: 5}),
 		"8700000000" + zeros + "000000010203" + zeros + "010405060708":        Encode(&Progress{Front: cursor, Stragglers: []Stream{{4, 5}}, Undone: 6, Retold: 7, Stamp: 8}),
 		"8700010000000102030401": Encode(&Dropped{Catalog{Version: 1}, []uint64{2}, 3, 4, true}),
+		"8700010000000102000000": Encode(&Dropped{Catalog: Catalog{Version: 1}, Groups: []uint64{2}}),
 		"8600010000":             Encode(&Dropped{Catalog: Catalog{Version: 1}}),
 	} {
 		if fmt.Sprintf("%x", got) != want {

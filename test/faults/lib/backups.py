@@ -34,8 +34,10 @@ def s3(port=15000):
                                       {"name": "anonymous", "actions": actions}]}, f)
         words = ["server", f"-dir={folder}", "-ip=127.0.0.1", "-ip.bind=127.0.0.1", "-s3", f"-s3.config={folder}/s3.json", "-s3.port.iceberg=0",
                  "-master.telemetry=false", "-master.raftHashicorp", "-master.volumeSizeLimitMB=1024", "-volume.max=64", "-volume.minFreeSpace=0"]
+        words += [f"-s3.localSocket={folder}/s3.sock"]
+        own = 28000 + 8 * (os.getpid() % 500)  # as it names sockets in /tmp by these ports, and other scripts share that folder
         for i, part in enumerate(["s3", "master", "volume", "filer"]):
-            words += [f"-{part}.port={port + 2 * i}", f"-{part}.port.grpc={port + 2 * i + 1}"]
+            words += [f"-{part}.port={own + 2 * i if i else port}", f"-{part}.port.grpc={own + 2 * i + 1}"]
         server = subprocess.Popen([os.environ["SEAWEEDFS_SERVER"], *words], cwd=folder, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
         put = lambda path, data: urllib.request.build_opener(urllib.request.ProxyHandler({})).open(
             urllib.request.Request(f"http://127.0.0.1:{port}/{path}", data, {"Content-Type": "application/octet-stream"}, method="PUT"), timeout=10).status
