@@ -7,7 +7,7 @@ import concurrent.futures, http.client
 
 stop, go_on = ("kill", "start") if "--control" in sys.argv else ("pause", "resume")
 with cluster("--port", "0", "--memory", "128MiB") as c, concurrent.futures.ThreadPoolExecutor(60) as pool:
-    program = os.path.join(os.path.dirname(c.binary), "shop")
+    program = f"{c.dir}/shop"
     subprocess.run(["go", "build", "-o", program, "./examples/larkspur"], check=True)
     with socket.create_server(("127.0.0.1", 0)) as s:
         port = s.getsockname()[1]
@@ -18,7 +18,7 @@ with cluster("--port", "0", "--memory", "128MiB") as c, concurrent.futures.Threa
         h = http.client.HTTPConnection("127.0.0.1", port, timeout=30)
         h.request(method, f"/users/{user}{path}", headers={"Cookie": cookies.get(user, "")})
         r = h.getresponse()
-        cookies[user] = r.getheader("Set-Cookie").split(";")[0]
+        cookies[user] = r.getheader("Set-Cookie", cookies.get(user, "")).split(";")[0]  # the new one comes first, and an unchanged one not at all
         return json.load(r) if r.status == 200 else r.status
 
     def everyone(method, path, wanted=None):
