@@ -6,8 +6,10 @@
 
 **Fix.** A node that has closed those connections delays no greeting. From 0.1 s before it gives a host a map of other nodes, it fails every greeting of redis-py from there. The library then begins the whole pipeline again, with nothing sent.
 
-**Cost.** The map takes 0.3 s. A process that asks over 0.2 s after another on its host must ask another node, and so is stranded if all those that it knows have been replaced.
+**That fell short.** Another model still lost about one list at each stop with `dynamic_startup_nodes=False`, and 3 in 30 stops on the defaults, as the map may come from another port or node. A closed node now fails all of redis-py's greetings at its cluster port, if a node that ran when the first such client came is a primary. The client can then get a map there. Only if all those have been replaced does it go on greeting, as above. Our first form asked only whether such a node was listed as running, which one that has just stopped still is.
 
-**Left.** The library still splits a pipeline if another thread takes a map while it is being routed, as it would on Valkey Cluster. At a stop that takes routing which outlasts 0.1 s, or a map from another port, as with `dynamic_startup_nodes=False`, in the moment of a connect.
+**Cost.** If all the nodes that a client knows have been replaced, the last one's stop can strand it. That befalls a process that asks over 0.2 s after another on its host, and a busy one with threads, whose library connects again before it returns the map. Both were served before the first fix, which we kept as the lost lists were worse.
 
-**Tests.** `TestAClosedNodeGreetsNoRedisPyOnAHostThatHasANewMap` and `clients/stop_splits_a_redis_py_pipeline.py`.
+**Left.** The library still splits a pipeline if another thread takes a map while it is being routed, as it would on Valkey Cluster. By reading, a stop still gives cause for that if no earlier node is a primary and the map comes from another port.
+
+**Tests.** `TestAClosedNodeGreetsNoRedisPyOnAHostThatHasANewMap`, `TestAClosedNodeGreetsRedisPyOnlyIfAllItsSparesAreGone`, `clients/stop_splits_a_redis_py_pipeline.py` and `clients/stop_splits_a_pipeline_with_static_nodes.py`. `clients/stop_strands_a_busy_threaded_redis_py.py` and `clients/stop_strands_a_hosts_other_workers.py` are expected to fail.

@@ -53,6 +53,7 @@ Models left these while testing or fixing. None has a script yet. "Seen" means t
 - Writes that match no feed are never held, so they can still push a feed's backlog out of the log.
 - Stored progress is merged, so two replicas that step in for a feed together, each ahead in a lane, may still stop each other for some seconds.
 - Two edits by hand of one of `init`'s files share a tag, so half a copy of one over the other passes.
+- Seen: at clean stops, redis-py's asyncio client twice raised `TypeError`, and once `RedisClusterException`. Its blocking one once could not connect during a rolling restart of two shards.
 - If a shard's order came before `finish-upgrade`, and a stream's shard later goes back to a snapshot from before it, the stream may pass over that shard's changes.
 - A tombstone from a fast clock that is told again after a gap may hide later writes from a feed. One stuck stream ends a replacement's wait for healthy feeds too.
 - Seen: over six clean stops, ioredis's cluster client got 1,357 `TRYAGAIN`s for blocking pops, and each stop took 12 s where 2 is usual.

@@ -2,8 +2,10 @@ package server
 
 import (
 	"context"
+	"slices"
 	"time"
 
+	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/redis/command"
 	"github.com/homestead-db/homestead/internal/redis/library"
 	"github.com/homestead-db/homestead/internal/sys/poll"
@@ -39,9 +41,18 @@ func (c *conn) delayGreeting(spec *command.Spec, args [][]byte) {
 		return
 	}
 	c.awaitAtMost(refreshTime, func() bool { return c.server.closing.Err() != nil })
-	if _, sent := c.server.sentAway.Load(c.host()); sent {
+	if _, sent := c.server.sentAway.Load(c.host()); sent || c.routing != nil && c.server.closing.Err() != nil && c.server.keepsASpare() {
 		c.abort()
 	}
+}
+
+// keepsASpare reports whether such clients can get a map elsewhere, from a node that ran when the first of them came.
+// Only a primary counts, as one that has stopped stays listed. Otherwise this node must go on greeting those that have no map yet.
+func (s *Server) keepsASpare() bool {
+	first := s.firstGreeted.Load()
+	return first != nil && slices.ContainsFunc(s.options.Backend.Layout().Shards, func(shard topology.ShardLayout) bool {
+		return shard.Primary.Node != s.options.Self.ID && slices.Contains(first.Running, shard.Primary)
+	})
 }
 
 // delayMap precedes such a client's map. Once that names another node, its host's other processes get a moment to connect
@@ -136,8 +147,12 @@ func (c *conn) closesTogether() bool {
 
 // noteLibrary follows a greeting.
 func (c *conn) noteLibrary() {
-	if c.has(library.ClosesTogether) && !c.server.options.Backend.Layout().Direct {
+	if !c.has(library.ClosesTogether) {
+		return
+	} else if layout := c.server.options.Backend.Layout(); !layout.Direct {
 		c.server.greetedUnrouted.Store(true)
+	} else if c.routing != nil {
+		c.server.firstGreeted.CompareAndSwap(nil, layout)
 	}
 }
 

@@ -146,3 +146,25 @@ func TestAClosedNodeGreetsNoRedisPyOnAHostThatHasANewMap(t *testing.T) {
 	}
 	r.dialAs("go-redis")
 }
+
+// Its client may take the new map anywhere, so the closing node cannot wait to be asked for one.
+func TestAClosedNodeGreetsRedisPyOnlyIfAllItsSparesAreGone(t *testing.T) {
+	for other, greeted := range map[topology.NodeID]bool{2: false, 3: true} {
+		r := startRoutedRig(t, nil)
+		run := func(other topology.NodeID) {
+			r.backend.setLayout(true, func(topology.Shard) topology.NodeID { return other })
+			layout := *r.backend.Layout()
+			layout.Running = []topology.Endpoint{portOf(r.options.Self.ID, 10), portOf(2, 10), portOf(other, 10)}
+			r.backend.layout.Store(&layout)
+		}
+		run(2)
+		r.dialAs("redis-py")
+		run(other)
+		r.closeHeld()
+		p := r.dial()
+		p.send("CLIENT SETINFO LIB-NAME redis-py")
+		if v, err := p.next(); (err == nil) != greeted {
+			t.Errorf("beside node %d, a greeting gives %v, %v", other, v, err)
+		}
+	}
+}

@@ -75,7 +75,7 @@ with real(shards=2, tls="--plain" not in sys.argv) as c:
             print("after the drill, 900 reads as", set(last), c.run("gate", "status")[1][:1200], open(f"{c.dir}/west-2.log").read()[-300:])
             need(last.count("900") == len(keys), "confirmed writes are gone")
     finally:
-        done.set(), manager.join(), spare.close(), shutil.rmtree(cache)
+        done.set(), manager.join(), spare.close(), shutil.rmtree(cache, ignore_errors=True)
     figure = (f"{taken} test writes were confirmed at spare addresses; the real gateway reads { {v: got.count(v) for v in got} }; "
               f"real nodes that were refused their names: {refused}")
     need(got.count("800") == len(keys) and not refused and (taken or by_hand), figure)
