@@ -31,6 +31,7 @@ Models left these while testing or fixing. None has a script yet. "Seen" means t
 ## Backups and imports
 
 - A restored copy that leaves out a standby node may dial the real one for its status.
+- Seen once, with stepped clocks: `backup create` named a moment 1 ms before the first that could be restored, so `restore --at` refused it.
 - An import without the `admin` right, into one shard and through its leader, dies with that node.
 - Through a gateway alone, a whole restore cannot see the `ONCE` ids of a cluster that `restore-folders` filled and that was then emptied.
 - An import does not store a promotion that it sees before its first write. After an expiry, a key that `--skip` left out may make a clean restart of the source look like a loss.
@@ -53,6 +54,7 @@ Models left these while testing or fixing. None has a script yet. "Seen" means t
 - Writes that match no feed are never held, so they can still push a feed's backlog out of the log.
 - Stored progress is merged, so two replicas that step in for a feed together, each ahead in a lane, may still stop each other for some seconds.
 - Two edits by hand of one of `init`'s files share a tag, so half a copy of one over the other passes.
+- Seen: at clean stops, ioredis's automatic pipelines failed ten requests for their "slots allocation group", and two of those had been applied.
 - Seen: at clean stops, redis-py's asyncio client twice raised `TypeError`, and once `RedisClusterException`. Its blocking one once could not connect during a rolling restart of two shards.
 - If a shard's order came before `finish-upgrade`, and a stream's shard later goes back to a snapshot from before it, the stream may pass over that shard's changes.
 - A tombstone from a fast clock that is told again after a gap may hide later writes from a feed. One stuck stream ends a replacement's wait for healthy feeds too.

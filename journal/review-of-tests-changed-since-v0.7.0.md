@@ -112,3 +112,7 @@ Models that had written none of these changes read them. Tests that only gained 
 | The tests that search a history bucket | They decrypt the objects, and fail on one that they cannot. | As strict. |
 | `queuesOnly` | It ignores a report's digest, which now has a random epoch. | All else is still compared. |
 | `events/feed_goes_silent_after_an_order.py` | It waits 40 s, from 30. | No promise bounds that. |
+
+`TestAnImportCountsAsASend` replaces a test that pinned a bug, and no longer asserts by itself that an import lowers no counter.
+
+Three scripts were mended last, with no second reader. `clients/drain_repeats_ioredis_writes.py --stop` waits for its node to end, which takes 2.2 s, where it had tried to start it after 2 s and so left it down. `clients/shop_sells_what_was_removed.py` keeps its cookie if an answer sets none. `operator/restore_drill_joins_production.py` ignores errors as it cleans up.

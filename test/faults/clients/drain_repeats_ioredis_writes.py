@@ -16,6 +16,7 @@ with cluster("--port", "0", "--memory", "128MiB") as c:
         if "--stop" in sys.argv:
             os.kill(victim["pid"], signal.SIGTERM)
             time.sleep(2)
+            until_answered(lambda: Error() if c.nodes("us-west")[0]["state"] == "running" else "", 20, "the node did not stop")  # or else it is never started
             c.fault("start", victim["name"])
         elif "--control" not in sys.argv:
             c.fault("spawn", "us-west")
