@@ -10,6 +10,11 @@
 
 **Cost.** If all the nodes that a client knows have been replaced, the last one's stop can strand it. That befalls a process that asks over 0.2 s after another on its host, and a busy one with threads, whose library connects again before it returns the map. Both were served before the first fix, which we kept as the lost lists were worse.
 
-**Left.** The library still splits a pipeline if another thread takes a map while it is being routed, as it would on Valkey Cluster. By reading, a stop still gives cause for that if no earlier node is a primary and the map comes from another port.
-
 **Tests.** `TestAClosedNodeGreetsNoRedisPyOnAHostThatHasANewMap`, `TestAClosedNodeGreetsRedisPyOnlyIfAllItsSparesAreGone`, `clients/stop_splits_a_redis_py_pipeline.py` and `clients/stop_splits_a_pipeline_with_static_nodes.py`. `clients/stop_strands_a_busy_threaded_redis_py.py` and `clients/stop_strands_a_hosts_other_workers.py` are expected to fail.
+
+## What is left
+
+A third model found two bugs on real processes, too late for a fix or a test.
+
+- **A long pipeline is still split,** as the library does that whenever another thread takes a map while it is being routed. With 12 shards and no node replaced, a clean stop split a pipeline of 100,000 commands in 3 of 3 runs, and its `DEL` erased a confirmed push. One of 20,000 passed 18 stops. v0.7.0 failed in 2 of 3 runs. The first fix alone passed 4 stops, so the second may have widened the window. By reading, a short one can be split too if no earlier node is a primary and the map comes from another port.
+- **With one shard, a clean stop strands both cluster clients until the node returns,** in 4 of 4 runs. The second fix caused that, and v0.7.0 passes. `keepsASpare` counts any node that was running, but a map names only those with slots. It was not seen with two or three shards. Counting only the nodes that were primaries at the first greeting should cure it. We kept the fix, as without it short pipelines lose data at any number of shards.

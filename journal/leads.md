@@ -54,6 +54,7 @@ Models left these while testing or fixing. None has a script yet. "Seen" means t
 - Writes that match no feed are never held, so they can still push a feed's backlog out of the log.
 - Stored progress is merged, so two replicas that step in for a feed together, each ahead in a lane, may still stop each other for some seconds.
 - Two edits by hand of one of `init`'s files share a tag, so half a copy of one over the other passes.
+- Seen: at most stops of its node, transactions of redis-py's asyncio client raised a `RuntimeError` about a lock, or could not connect. A map that is taken during a stop omits that node, so replacing the other two may strand any client.
 - Seen: at clean stops, ioredis's automatic pipelines failed ten requests for their "slots allocation group", and two of those had been applied.
 - Seen: at clean stops, redis-py's asyncio client twice raised `TypeError`, and once `RedisClusterException`. Its blocking one once could not connect during a rolling restart of two shards.
 - If a shard's order came before `finish-upgrade`, and a stream's shard later goes back to a snapshot from before it, the stream may pass over that shard's changes.
