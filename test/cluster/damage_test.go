@@ -57,10 +57,14 @@ func (w world) storeReceipts(options ...any) (keys [damagedShards][]string) {
 	return keys
 }
 
-// findInStore returns where some text lies, by file.
 func findInStore(n dev.ManifestNode, text string) map[string]int {
+	return findIn(filepath.Join(n.Dir, "store"), text)
+}
+
+// findIn returns where some text lies, by file.
+func findIn(folder, text string) map[string]int {
 	found := map[string]int{}
-	_ = filepath.WalkDir(filepath.Join(n.Dir, "store"), func(path string, _ fs.DirEntry, _ error) error {
+	_ = filepath.WalkDir(folder, func(path string, _ fs.DirEntry, _ error) error {
 		if data, _ := os.ReadFile(path); bytes.Contains(data, []byte(text)) { // a running node's files come and go
 			found[path] = bytes.Index(data, []byte(text))
 		}

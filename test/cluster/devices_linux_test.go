@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -173,6 +174,12 @@ func TestDeviceHasBadSectors(t *testing.T) {
 			for _, batch := range [][]string{logged, newKeys(usWest)} {
 				w.eventually("later orders", func() error {
 					return w.pipeline(victim.Name, batch, func(key string) []any { return []any{"SET", key, receiptOf(key)} }).err
+				})
+				w.eventually("the node to log them", func() error { // a commit does not wait for its second follower
+					if len(findIn(filepath.Join(victim.Dir, "log"), receiptOf(batch[0]))) == 0 {
+						return errors.New("it lacks " + batch[0])
+					}
+					return nil
 				})
 			}
 			w.fault("kill", victim.Name)
