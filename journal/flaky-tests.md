@@ -38,6 +38,8 @@ The tests that expect no error at all from a real cluster cannot pass if the who
 
 `TestDeviceHasBadSectors` once waited in vain for damage to be found in the log, after its checkpoints had taken 12 s. The log had probably been trimmed past the value by then, while its freed blocks still counted as spoiled. That was not reproduced. The test now also spoils a value that is written just before the kill.
 
+It later failed a run of CI with "no block has the log's value", and then 15 of 80 runs, eight at a time. We had made it count that value, and assumed that a node logs a write once it is confirmed. But a commit needs one follower, and the other gets its entries in large batches. In each of 24 dumps both other nodes had every value, and only the shard that fed this node late lacked any. The test now waits until the node's log has the value, and then a later one, and it passed 120 of 120 runs. Earlier runs of CI had passed by luck.
+
 ## Values that compress
 
 Since entries are compressed, a value of one repeated letter no longer fills a link or a log. The tests that relied on its size still passed, some of them perhaps for no good reason. Four of them, `verify` and nine scripts now use noise.

@@ -16,6 +16,8 @@ type Layout struct {
 	// Running has the cluster port of each node that is up, whether or not it leads. One that is taken for down stays
 	// for a while, as it may only have stalled.
 	Running []Endpoint
+	// AnyKeyPorts has the port that takes every key, of each of the region's nodes.
+	AnyKeyPorts []Endpoint
 	// Orphaned is that of a ShardLayout, for a client that had sent every slot to the node that failed.
 	Orphaned uint64
 }
@@ -23,7 +25,7 @@ type Layout struct {
 // Equal reports whether two differ in no more than their Serial.
 func (l *Layout) Equal(m *Layout) bool {
 	return l.Direct == m.Direct && l.Orphaned == m.Orphaned && slices.Equal(l.Running, m.Running) &&
-		slices.EqualFunc(l.Shards, m.Shards, ShardLayout.Equal)
+		slices.Equal(l.AnyKeyPorts, m.AnyKeyPorts) && slices.EqualFunc(l.Shards, m.Shards, ShardLayout.Equal)
 }
 
 // A ShardLayout is one shard's part of a Layout.

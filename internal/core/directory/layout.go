@@ -72,6 +72,11 @@ func (d *Directory) publishLayout(now time.Duration) {
 	failed := d.failedWatchers()
 	next, keepers := &topology.Layout{Serial: old.Serial + 1, Direct: d.direct()}, d.keepers()
 	next.Running = d.running(now)
+	for _, n := range l.record.Nodes {
+		if port := d.anyKeyPort(n.ID); port.Addr != "" {
+			next.AnyKeyPorts = append(next.AnyKeyPorts, port)
+		}
+	}
 	orphaned := old.Orphaned
 	if slices.Contains(slices.Collect(maps.Values(failed)), true) {
 		orphaned, l.anyOrphanUntil = next.Serial, now+orphanTime

@@ -259,3 +259,13 @@ func TestANodeThatIsDownStaysListedForAWhile(t *testing.T) {
 	c.run(orphanTime)
 	expect(3)
 }
+
+func TestALayoutHasEachNodesPortForEveryKey(t *testing.T) {
+	c := newPortedCrowd(t)
+	ports := c.members[0].Layout().AnyKeyPorts
+	for _, m := range c.members[:4] { // those of its region
+		if port := (topology.Endpoint{Node: m.Self.ID, Addr: m.Self.ClientAddr}); port.Addr == "" || !slices.Contains(ports, port) {
+			t.Errorf("%v lacks %v", ports, port)
+		}
+	}
+}

@@ -2,10 +2,8 @@ package server
 
 import (
 	"context"
-	"slices"
 	"time"
 
-	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/redis/command"
 	"github.com/homestead-db/homestead/internal/redis/library"
 	"github.com/homestead-db/homestead/internal/sys/poll"
@@ -41,28 +39,20 @@ func (c *conn) delayGreeting(spec *command.Spec, args [][]byte) {
 		return
 	}
 	c.awaitAtMost(refreshTime, func() bool { return c.server.closing.Err() != nil })
-	if _, sent := c.server.sentAway.Load(c.host()); sent || c.routing != nil && c.server.closing.Err() != nil && c.server.keepsASpare() {
+	if c.routing != nil && c.server.closing.Err() != nil { // its map names this node's other port, at which to get a new one
 		c.abort()
 	}
 }
 
-// keepsASpare reports whether such clients can get a map elsewhere, from a node that ran when the first of them came.
-// Only a primary counts, as one that has stopped stays listed. Otherwise this node must go on greeting those that have no map yet.
-func (s *Server) keepsASpare() bool {
-	first := s.firstGreeted.Load()
-	return first != nil && slices.ContainsFunc(s.options.Backend.Layout().Shards, func(shard topology.ShardLayout) bool {
-		return shard.Primary.Node != s.options.Self.ID && slices.Contains(first.Running, shard.Primary)
-	})
-}
-
-// delayMap precedes such a client's map. Once that names another node, its host's other processes get a moment to connect
-// and ask too. Then no greeting from there succeeds, and the pipelines that have connected get a moment to be sent.
+// delayMap precedes such a client's map. One that sends it away outlasts the 0.25 s for which a failed pipeline sleeps.
+// That would otherwise begin a refresh of its own amid other tasks' transactions, on which asyncio's client deadlocks.
 func (c *conn) delayMap() {
 	never := func() bool { return false }
-	if c.awaitAtMost(refreshTime, never); c.server.closing.Err() != nil {
+	if c.routing != nil {
 		c.awaitAtMost(refreshTime, never)
-		c.server.sentAway.Store(c.host(), struct{}{})
-		c.awaitAtMost(refreshTime, never)
+	}
+	if c.server.closing.Err() != nil && c.server.options.Backend.Layout().Direct {
+		c.awaitAtMost(3*refreshTime, never)
 	}
 }
 
@@ -149,10 +139,12 @@ func (c *conn) closesTogether() bool {
 func (c *conn) noteLibrary() {
 	if !c.has(library.ClosesTogether) {
 		return
-	} else if layout := c.server.options.Backend.Layout(); !layout.Direct {
+	}
+	if c.routing != nil {
+		c.server.routedHosts.Store(c.host(), struct{}{})
+	}
+	if !c.server.options.Backend.Layout().Direct {
 		c.server.greetedUnrouted.Store(true)
-	} else if c.routing != nil {
-		c.server.firstGreeted.CompareAndSwap(nil, layout)
 	}
 }
 

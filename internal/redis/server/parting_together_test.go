@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/redis/library"
@@ -135,36 +136,26 @@ func TestAStopDoesNotWaitForAllStandaloneLoadersAtOnce(t *testing.T) {
 	}
 }
 
-func TestAClosedNodeGreetsNoRedisPyOnAHostThatHasANewMap(t *testing.T) {
+// Its client may take the new map anywhere, and so send the rest of a pipeline to another node.
+func TestAClosedNodeGreetsRedisPyOnlyAtThePortThatItsMapHasToSpare(t *testing.T) {
 	r := startRoutedRig(t, nil)
+	r.backend.setLayout(true, func(topology.Shard) topology.NodeID { return r.options.Self.ID })
+	r.dialAs("redis-py").play(`CLUSTER SLOTS -> [[0 16383 ["127.0.0.1" 13 "…" []]] [0 0 ["127.0.0.1" 13 "…" []] ["127.0.0.1" 3 "…" []]]]`)
+	for shard := range topology.Shard(r.backend.cluster.Shards) {
+		r.backend.turn(shard, 1, 1, topology.Settled)
+	}
 	r.closeHeld()
-	r.dialAs("redis-py").play("CLUSTER SLOTS -> …")
 	p := r.dial()
 	p.send("CLIENT SETINFO LIB-NAME redis-py")
 	if v, err := p.next(); err == nil {
-		t.Errorf("got %v, and so the rest of its pipeline may go to another node", v)
+		t.Errorf("a greeting at the cluster port gives %v", v)
 	}
 	r.dialAs("go-redis")
-}
-
-// Its client may take the new map anywhere, so the closing node cannot wait to be asked for one.
-func TestAClosedNodeGreetsRedisPyOnlyIfAllItsSparesAreGone(t *testing.T) {
-	for other, greeted := range map[topology.NodeID]bool{2: false, 3: true} {
-		r := startRoutedRig(t, nil)
-		run := func(other topology.NodeID) {
-			r.backend.setLayout(true, func(topology.Shard) topology.NodeID { return other })
-			layout := *r.backend.Layout()
-			layout.Running = []topology.Endpoint{portOf(r.options.Self.ID, 10), portOf(2, 10), portOf(other, 10)}
-			r.backend.layout.Store(&layout)
-		}
-		run(2)
-		r.dialAs("redis-py")
-		run(other)
-		r.closeHeld()
-		p := r.dial()
-		p.send("CLIENT SETINFO LIB-NAME redis-py")
-		if v, err := p.next(); (err == nil) != greeted {
-			t.Errorf("beside node %d, a greeting gives %v, %v", other, v, err)
+	for range 2 { // as each of a host's processes does
+		began := poll.Now()
+		r.anyKey.dialNamed("redis-py").play(`CLUSTER SLOTS -> [[0 16383 ["127.0.0.1" 11 "…" []]] [0 0 ["127.0.0.1" 11 "…" []] ["127.0.0.1" 1 "…" []]]]`)
+		if took := poll.Now() - began; took < 250*time.Millisecond {
+			t.Errorf("the map came after %v, before a failed pipeline would ask too", took)
 		}
 	}
 }

@@ -20,6 +20,9 @@ func (b *fakeBackend) setLayout(direct bool, leaders func(topology.Shard) topolo
 		id := leaders(shard)
 		layout.Shards = append(layout.Shards, topology.ShardLayout{Leader: portOf(id, 0), Primary: portOf(id, 10), Phase: topology.Settled})
 	}
+	for id := range topology.NodeID(3) {
+		layout.AnyKeyPorts = append(layout.AnyKeyPorts, portOf(id+1, 0))
+	}
 	b.layout.Store(layout)
 }
 
@@ -240,8 +243,9 @@ func TestRedisPyHasOneNodeAndIsNeverRedirected(t *testing.T) {
 		INCR c -> 1
 		WATCH c -> OK
 		` + multi("INCR c") + " -> [2]\n" + multi("INCR c") + " -> [3]")
+	r.anyKey.dialNamed("redis-py").play(`CLUSTER SLOTS -> [[0 16383 ["127.0.0.1" 13 "…" []]] …]`) // as asyncio's client may ask there first
 	r.closeHeld()
-	r.dialNamed("redis-py").play(`CLUSTER SLOTS -> [[0 16383 ["127.0.0.1" 11 "…" []]] [0 0 ["127.0.0.1" 12 "…" []]]]`)
+	r.anyKey.dialNamed("redis-py").play(`CLUSTER SLOTS -> [[0 16383 ["127.0.0.1" 11 "…" []]] [0 0 ["127.0.0.1" 12 "…" []]] [0 0 ["127.0.0.1" 11 "…" []] ["127.0.0.1" 1 "…" []]]]`)
 }
 
 func TestRedisPyMayHaveWatchedAnySlotAtAFailedNode(t *testing.T) {

@@ -159,10 +159,8 @@ type Server struct {
 	// greetedUnrouted says that a cluster client of redis-py may be on the client port, as it came while maps named that.
 	// Otherwise a stop that takes long sets anyKeyPortParts.
 	greetedUnrouted, anyKeyPortParts atomic.Bool
-	// firstGreeted is the layout at which redis-py first came to the cluster port.
-	firstGreeted atomic.Pointer[topology.Layout]
-	// sentAway has the hosts whose redis-py has been given a map of other nodes.
-	sentAway sync.Map
+	// routedHosts has those whose redis-py has come to the cluster port.
+	routedHosts sync.Map
 	// putOff has the digests of some requests: see parting_loads.go.
 	putOff sync.Map
 

@@ -34,6 +34,10 @@ func NewSet(cluster *topology.Cluster, self topology.Node, secure bool, layout *
 				return layout.Shards[shard].Primary, layout.Shards[shard].Kept
 			})
 			m.idle = s.withoutSlots(m, layout.Running)
+			m.otherPorts = map[topology.NodeID]*primary{}
+			for _, port := range append(slices.Clip(layout.AnyKeyPorts), source(self.ClientAddr).Self) {
+				m.otherPorts[port.Node] = s.primary(port)
+			}
 			return m
 		})
 		set.OfClusterPort = set.OfAnyKeyPort

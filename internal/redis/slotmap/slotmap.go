@@ -27,6 +27,8 @@ type Map struct {
 	claims    []claim    // in the order of their slots
 	// idle are the nodes without slots that may be running.
 	idle []*primary
+	// otherPorts are those that take every key, if the map names cluster ports.
+	otherPorts map[topology.NodeID]*primary
 
 	encoded [views][2]cached // by whether it is in RESP3
 }
@@ -35,6 +37,7 @@ type primary struct {
 	id, host string
 	port     int
 	ranges   []topology.SlotRange
+	node     topology.NodeID
 }
 
 type claim struct {
@@ -113,7 +116,7 @@ func (s Source) ID(e topology.Endpoint) string {
 
 func (s Source) primary(e topology.Endpoint) *primary {
 	host, port := Split(e.Addr)
-	return &primary{id: s.ID(e), host: host, port: port}
+	return &primary{id: s.ID(e), host: host, port: port, node: e.Node}
 }
 
 // Split returns the parts of an address that has been validated.

@@ -98,15 +98,22 @@ const maxSpares = 5
 
 // AppendWithSpares is AppendSole for redis-py, which forgets the nodes that it was given in favour of those in its map, and
 // routes by the first claim. Last claims name spares for it to ask. A client that is to stay gets the process that answers.
+//
+// The very last has its node's other port as a replica, as every spare may be gone by the time that the node stops. The port
+// is never a primary in such a map, which matters as asyncio's client keeps the role under which it first met an address.
 func (m *Map) AppendWithSpares(out []byte, clientHost string, stay, resp3 bool) []byte {
 	nodes := m.servingFor(clientHost)
 	if self := m.primaries[0]; stay {
 		nodes = slices.Insert(slices.DeleteFunc(nodes, func(p *primary) bool { return p == self }), 0, self)
 	}
 	nodes = nodes[:min(len(nodes), 1+maxSpares)]
-	out = appendClaim(resp.AppendArray(out, len(nodes)), topology.SlotRange{End: topology.Slots}, resp3, nodes[0])
-	for _, spare := range nodes[1:] {
-		out = appendClaim(out, topology.SlotRange{End: 1}, resp3, spare)
+	spares := slices.Collect(slices.Chunk(nodes[1:], 1))
+	if other := m.otherPorts[nodes[0].node]; other != nil && other.id != nodes[0].id {
+		spares = append(spares, []*primary{nodes[0], other})
+	}
+	out = appendClaim(resp.AppendArray(out, 1+len(spares)), topology.SlotRange{End: topology.Slots}, resp3, nodes[0])
+	for _, spare := range spares {
+		out = appendClaim(out, topology.SlotRange{End: 1}, resp3, spare...)
 	}
 	return out
 }

@@ -1,0 +1,18 @@
+# A clean stop left redis-py's cluster clients with no node to ask
+
+**Found by** three models, testing clients. After a clean stop of its node, every request failed with "Redis Cluster cannot be connected". With one shard that took nothing more, and lasted until the node returned. If the other nodes had been replaced, it befell a busy client with threads, and a host's slower processes, for good. No release had it.
+
+**Cause.** Our own [fix of split pipelines](bug-a-stop-splits-a-redis-py-pipeline.md). A closed node must fail a pipeline's greeting, and answer that of a connection which asks for a map, and the two look alike. It guessed, by whether the client seemed to have a spare, and by whether its host had been given a map.
+
+**Fix.** They now come to different ports. redis-py's map names its node's port for every key as a replica, in a claim that is never used for routing. A closed node fails every greeting at the cluster port, and none at the other. Both guesses are deleted.
+
+**Turned down.** Nodes without slots as spares: as primaries, they would fail `SCAN` for 15 s after each stop, and make `dbsize()` zero. As replicas, asyncio's client would keep that role for them after they had got slots, and leave them out of `SCAN`.
+
+**Our first form was wrong twice,** as a trace of the library showed.
+
+- It gave the map at once. A failed pipeline refreshes 0.25 s later, by which time other tasks were amid transactions, and asyncio's client deadlocked on its own lock in 5 of 10 stops. The map now takes 0.3 s, and 20 of 20 passed.
+- asyncio's client asks that port first if it was its seed, also while the node is open, and could so have been moved too early. A host whose redis-py has been at the cluster port is now told to stay, at both ports.
+
+**Cost.** A new process on such a host also stays with the node that it asks. The client lists one replica, so a command with `target_nodes=ALL_NODES` reaches its node twice. By our memory of the library, older releases of it ignore the replicas of a second claim. We have run only 7.4.
+
+**Tests.** `TestAClosedNodeGreetsRedisPyOnlyAtThePortThatItsMapHasToSpare`, `TestRedisPyHasOneNodeAndIsNeverRedirected`, `TestRedisPyOutlivesAllItsNodes`, and in `clients/` the scripts `stop_strands_redis_py_that_knows_one_node.py`, `stop_strands_a_busy_threaded_redis_py.py` and `stop_strands_a_hosts_other_workers.py`.
