@@ -1,6 +1,7 @@
 package outbox
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/homestead-db/homestead/internal/core/call"
@@ -23,6 +24,8 @@ type scanner struct {
 	// due says that some route is closed.
 	due, busy bool
 	scanAt    time.Duration
+	// failedAt is when scans began to fail, or zero if the last has succeeded.
+	failedAt time.Duration
 	// A restore stores a sender's sends in any order, and may not have stored their receivers yet. So
 	// only a scan that began after it had ended counts.
 	restoring, restored bool
@@ -91,7 +94,7 @@ func (c *courier) scan() {
 			fenced, err = command.FencedPartitions(data, c.cluster.SlotsOf(c.shard))
 			lists = err == nil
 		}
-		err = command.Outboxes(data, c.cluster.SlotsOf(c.shard), func(s event.Send) {
+		unread := command.Outboxes(data, c.cluster.SlotsOf(c.shard), func(s event.Send) {
 			to := &found[shardOf(c.cluster, &s)]
 			if to.open, restored = to.open && c.hasRoom(held, to.bytes), restored || s.Restored; to.open && !stuck[string(s.To)] {
 				held, to.bytes, to.heard = held+s.Size(), to.bytes+s.Size(), append(to.heard, s)
@@ -99,6 +102,7 @@ func (c *courier) scan() {
 				to.leave(&s)
 			}
 		})
+		err = cmp.Or(unread, err)
 	}, func() {
 		if lists {
 			c.fences.learn(fenced, c.env.Now())
@@ -115,7 +119,9 @@ func (c *courier) scan() {
 
 func (c *courier) takeScan(found []finding, err error) {
 	if c.due = false; err != nil {
-		c.trouble = err
+		c.trouble, c.failedAt = err, cmp.Or(c.failedAt, c.env.Now())
+	} else {
+		c.failedAt = 0
 	}
 	for i := range c.routes {
 		to, f := &c.routes[i], &found[i]

@@ -91,6 +91,9 @@ func (c *courier) report(d *delay, date time.Duration) (waiting int) {
 			d.note(age(to.oldestMillis), "the outboxes of", c.shardName(), c.trouble)
 		}
 	}
+	if c.failedAt != 0 { // so some may be waiting that it has not seen
+		d.note(c.env.Now()-c.failedAt, "the outboxes of", c.shardName(), c.trouble)
+	}
 	return waiting
 }
 

@@ -58,6 +58,7 @@ type cursor func() record
 
 // scan visits the newest record of each name within bounds, deletions included,
 // until visit returns false. The layer top, if given, is the newest of all.
+// It stops at an error, so what it has visited by then has no name missing.
 func (v *view) scan(b bounds, top cursor, memory *slab, visit func(record) bool) error {
 	if compareRecords(b.lower, b.upper) >= 0 {
 		return nil
@@ -79,10 +80,7 @@ func (v *view) scan(b bounds, top cursor, memory *slab, visit func(record) bool)
 	if err != nil {
 		return err
 	}
-	merge(append(layers, baseCursor(it, b, memory)), v.dropped, func(r record) bool {
-		unread := Unfit(r.value()) && it.Error() != nil // the old value, so this is no misfit
-		return !unread && visit(r)
-	})
+	merge(append(layers, baseCursor(it, b, memory)), v.dropped, func(r record) bool { return it.err == nil && visit(r) })
 	v.dead += it.Hidden()
 	return it.Close()
 }
@@ -143,11 +141,12 @@ func walk[T any](tree *btree.BTreeG[T], lower T) func() (T, bool) {
 }
 
 // baseCursor copies what it returns, since the iterator reuses its memory. An
-// error ends it early, and the iterator's Close reports it.
+// error ends it early, and is left in the iterator's err.
 func baseCursor(it *bankIterator, b bounds, memory *slab) cursor {
 	move, then := it.First, it.Next
 	return func() record {
 		if !move() {
+			it.err = it.Error()
 			return nil
 		}
 		move = then
@@ -159,7 +158,7 @@ func baseCursor(it *bankIterator, b bounds, memory *slab) cursor {
 			return nil
 		}
 		value, err := it.ValueAndErr()
-		if err != nil {
+		if it.err = err; err != nil {
 			return nil
 		}
 		return memory.record(opPut, Space(name[0]), name[1:], value)
