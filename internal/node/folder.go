@@ -34,12 +34,12 @@ const (
 // known to be there. Up to then that release can still use it.
 func (n *node) openStore(ctx context.Context) (err error) {
 	p := n.config
-	if err := folder.IdentityDamage(p.Dir); err != nil {
-		n.logger.Warn("the folder's identity is damaged, so the node goes by the labels of its store and log", "error", err)
-	}
 	found, err := n.awaitFolder(ctx)
 	if err != nil {
 		return err
+	}
+	if found.IdentityDamage != "" {
+		n.logger.Warn("the folder's identity is damaged, so the node goes by the labels of its store and log", "error", found.IdentityDamage)
 	}
 	if err := n.checkFounding(found.Founding); err != nil {
 		return err

@@ -45,6 +45,9 @@ type Folder struct {
 	Founding founding.ID
 	HasData  bool
 	alone    string // what had data, if some part of an earlier release's had none
+
+	// IdentityDamage says what is wrong with that file, if it is damaged. Check has then gone by the labels.
+	IdentityDamage string
 }
 
 // Check makes sure that a folder is whole, and the node's or nobody's yet. It changes nothing.
@@ -62,6 +65,9 @@ func Check(dir string, c *topology.Cluster, self topology.Node) (f Folder, err e
 	}
 	saved, _ := ReadFounding(dir) // the labels have it too, and so have the peers
 	f = Folder{Dir: dir, identity: identity, Founding: saved.ID}
+	if directio.Unreadable(err) {
+		f.IdentityDamage = err.Error()
+	}
 	for format := wire.Oldest; format <= wire.Newest; format++ {
 		if string(data) == identity+formatLine(format) {
 			f.Claimed, f.Format = true, format
@@ -71,6 +77,9 @@ func Check(dir string, c *topology.Cluster, self topology.Node) (f Folder, err e
 	case f.Claimed || found == "" || found == identity+formatLine(4):
 	case found == first || found == identity || found == identity+formatLine(3):
 		f.Founding = founding.Inherited // only the old identity shows that it has one
+	case f.hasDamagedIdentity(found):
+		f.IdentityDamage = fmt.Sprintf("it reads %.256q", found)
+		return f, f.checkParts(false)
 	case strings.HasPrefix(found, identity):
 		return f, fmt.Errorf("%s has %q, which this release cannot read: run the release that wrote it", dir, found[len(identity):])
 	default:
@@ -112,14 +121,6 @@ func makeFolder(dir string) error {
 		return err
 	}
 	return atomicfile.SyncEntry(dir)
-}
-
-// IdentityDamage returns why a folder's identity cannot be read, if that is for damage. Check then goes by its labels.
-func IdentityDamage(dir string) error {
-	if _, err := os.ReadFile(filepath.Join(dir, Identity)); directio.Unreadable(err) {
-		return err
-	}
-	return nil
 }
 
 // LogAwaited reports that an earlier release's store was found without a log, which may yet be mounted.
