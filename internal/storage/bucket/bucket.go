@@ -49,13 +49,17 @@ type Object struct {
 //	file:///absolute/folder
 //	s3://bucket/prefix?endpoint=https://host&region=name&credentials=env
 //
-// Each of its calls fails once it has stalled for half a minute.
+// Each of its calls fails once it has stalled for half a minute, and while a file system that its folder was on is unmounted.
 func Open(address string) (Bucket, error) {
 	b, err := open(address)
 	if err != nil {
 		return nil, err
 	}
-	return watched{b, address}, nil
+	w := watched{inner: b, address: address}
+	if folder, ok := b.(Folder); ok {
+		w.mount = &mount{folder: folder.path("")}
+	}
+	return w, nil
 }
 
 func open(address string) (Bucket, error) {

@@ -17,8 +17,14 @@ func TestS3(t *testing.T) {
 	url := buckettest.S3(t)
 	exercise(t, url)
 
+	b, _ := bucket.Open(strings.Replace(url, "s3://", "s3://missing-", 1))
+	_, read := b.Get(t.Context(), "absent")
+	if _, listed := b.List(t.Context(), "", ""); read == nil || errors.Is(read, bucket.ErrNotFound) || listed == nil {
+		t.Errorf("without the bucket, a read gives %v, and a listing %v", read, listed)
+	}
+
 	t.Setenv("AWS_SECRET_ACCESS_KEY", "wrong")
-	b, _ := bucket.Open(url)
+	b, _ = bucket.Open(url)
 	if _, err := b.Get(t.Context(), "absent"); err == nil || errors.Is(err, bucket.ErrNotFound) {
 		t.Errorf("with a wrong key, a read gives %v", err)
 	}

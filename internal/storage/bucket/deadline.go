@@ -1,6 +1,7 @@
 package bucket
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -15,6 +16,7 @@ const patience = 30 * time.Second
 type watched struct {
 	inner   Bucket
 	address string
+	mount   *mount // nil unless it is a folder
 }
 
 type progressKey struct{}
@@ -61,7 +63,10 @@ func watch[T any](ctx context.Context, w watched, name string, call func(context
 	var err error
 	go func() {
 		defer close(done)
-		result, err = call(context.WithValue(ctx, progressKey{}, timer))
+		if err = w.mount.check(); err == nil {
+			result, err = call(context.WithValue(ctx, progressKey{}, timer))
+			err = cmp.Or(w.mount.check(), err)
+		}
 	}()
 	select {
 	case <-done:

@@ -6,6 +6,8 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"testing"
 )
@@ -13,7 +15,10 @@ import (
 func TestOnlyAnS3ServersOwn404IsAMissingObject(t *testing.T) {
 	t.Setenv("AWS_ACCESS_KEY_ID", "test")
 	t.Setenv("AWS_SECRET_ACCESS_KEY", "test")
-	for body, missing := range map[string]bool{"": false, "<html>404 Not Found</html>": false, "<Error><Code>NoSuchKey</Code></Error>": true} {
+	for body, missing := range map[string]bool{
+		"": false, "<html>404 Not Found</html>": false,
+		"<Error><Code>NoSuchBucket</Code></Error>": false, "<Error><Code>NoSuchKey</Code></Error>": true,
+	} {
 		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { http.Error(w, body, http.StatusNotFound) }))
 		b, err := Open("s3://backups/p?region=r&endpoint=" + server.URL)
 		if err == nil {
@@ -21,6 +26,24 @@ func TestOnlyAnS3ServersOwn404IsAMissingObject(t *testing.T) {
 		}
 		if server.Close(); err == nil || errors.Is(err, ErrNotFound) != missing {
 			t.Errorf("%q gives %v", body, err)
+		}
+	}
+}
+
+func TestAMissingFileOfKeysIsNoMissingObject(t *testing.T) {
+	server := httptest.NewServer(http.NotFoundHandler())
+	defer server.Close()
+	keys := filepath.Join(t.TempDir(), "credentials")
+	t.Setenv("AWS_SHARED_CREDENTIALS_FILE", keys)
+	b, err := Open("s3://backups/p?region=r&credentials=file&endpoint=" + server.URL)
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, whole := b.Get(t.Context(), "k")
+	_, ranged := b.GetRange(t.Context(), "k", 0, 1)
+	for _, err := range []error{whole, ranged} {
+		if err == nil || errors.Is(err, ErrNotFound) || !strings.Contains(err.Error(), keys) {
+			t.Errorf("a read gives %v", err)
 		}
 	}
 }

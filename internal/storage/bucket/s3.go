@@ -102,6 +102,8 @@ func (s *s3) explain(name string, err error) error {
 		return nil
 	case code == minio.NoSuchKey:
 		err = ErrNotFound
+	case errors.Is(err, ErrNotFound): // some local file, such as that of the keys
+		err = errors.New(err.Error())
 	case code == minio.AccessDenied:
 		err = fmt.Errorf("%w (by default the keys come from $AWS_ACCESS_KEY_ID and $AWS_SECRET_ACCESS_KEY)", err)
 	}

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+
+	"github.com/homestead-db/homestead/internal/sys/mountpoint"
 )
 
 const whereaboutsLayout = "folder %q\nvolume %q\nimprint %x\n"
@@ -37,10 +39,7 @@ func NoteWhereabouts(folder, identity string) error {
 	if err != nil {
 		return err
 	}
-	volume := folder
-	for !isMountPoint(volume) {
-		volume = filepath.Dir(volume)
-	}
+	volume := mountpoint.Of(folder)
 	imprint, err := ImprintOf(volume)
 	if err != nil || LastWhereabouts(identity) == (Whereabouts{folder, volume, path, imprint}) {
 		return err
@@ -61,5 +60,5 @@ func LastWhereabouts(identity string) (w Whereabouts) {
 // Unmounted reports whether the folder's volume is no longer mounted where it was.
 func (w Whereabouts) Unmounted() bool {
 	imprint, _ := ImprintOf(w.Volume) // or else nothing is there
-	return w.Volume != "" && (!isMountPoint(w.Volume) || imprint != w.imprint)
+	return w.Volume != "" && (!mountpoint.Is(w.Volume) || imprint != w.imprint)
 }

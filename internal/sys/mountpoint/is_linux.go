@@ -1,4 +1,4 @@
-package marks
+package mountpoint
 
 import (
 	"path/filepath"
@@ -6,8 +6,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// isMountPoint takes an absolute path. Before Linux 5.8, it misses a bind mount within one file system.
-func isMountPoint(path string) bool {
+// Is reports whether an absolute path is a mount point. Before Linux 5.8, it misses a bind mount within one file system.
+func Is(path string) bool {
 	var own, parent unix.Stat_t
 	var more unix.Statx_t
 	if path == "/" || unix.Statx(unix.AT_FDCWD, path, 0, 0, &more) == nil && more.Attributes&unix.STATX_ATTR_MOUNT_ROOT != 0 {
