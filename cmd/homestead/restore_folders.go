@@ -7,7 +7,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/core/founding"
 	"github.com/homestead-db/homestead/internal/node"
 	"github.com/homestead-db/homestead/internal/node/config"
@@ -30,10 +29,10 @@ Run it as the user that runs the nodes.`,
 		Example: "  homestead restore-folders --from /mnt/backup /etc/homestead/homestead.toml",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, paths []string) (err error) {
-			id := founding.NewID(rand.Uint64(), wire.Newest)
+			id := founding.NewRestoredID(rand.Uint64())
 			if cmd.Flags().Changed("founding") {
 				number, err := strconv.ParseUint(given, 16, 64)
-				if id = founding.ID(number); err != nil || id.Format() != wire.Newest {
+				if id = founding.ID(number); err != nil || id != founding.NewRestoredID(number) {
 					return fmt.Errorf("%q is not a founding id that restore-folders has printed", given)
 				}
 			}

@@ -21,7 +21,7 @@ type relayed struct{ streamed }
 
 func (r relayed) Store() *store.Bank          { return r.store() }
 func (r relayed) FormatVersion() wire.Version { return r.format.Version() }
-func (r relayed) FoundedIn() wire.Version     { return founding.ID(r.env.Founding()).Format() }
+func (r relayed) OldestData() wire.Version    { return founding.ID(r.env.Founding()).OldestData() }
 func (r relayed) Date() (clock.Date, bool)    { return r.clock.Date(r.env.Now()) }
 
 func (r relayed) Owns(id lane.ID) bool {

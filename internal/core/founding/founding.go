@@ -28,17 +28,20 @@ type ID uint64
 // thus agree without a word, and no order draws it.
 const Inherited ID = 1
 
-// An even ID with its highest bit set names, in the rest of its lowest byte, the format
-// that its cluster began in. Releases up to format 5 drew only odd ones.
-const drawn, formatBits ID = 1 << 63, 0xff
+// An even ID with its highest bit set names, in the rest of its lowest byte, the format that its cluster
+// began in and, from format 7, whether it was restored. Releases up to format 5 drew only odd ones.
+const drawn, restored, formatBits ID = 1 << 63, 0x80, 0x7f
 
 // NewID returns an ID for a cluster that begins in a format.
 func NewID(random uint64, format wire.Version) ID {
 	if format <= lastUnnamedFormat {
 		return ID(random) | drawn | 1
 	}
-	return ID(random)&^formatBits | drawn | ID(format)<<1
+	return ID(random)&^(restored|formatBits) | drawn | ID(format)<<1
 }
+
+// NewRestoredID returns an ID for a cluster that begins with copies of another's folders.
+func NewRestoredID(random uint64) ID { return NewID(random, wire.Newest) | restored }
 
 const lastUnnamedFormat wire.Version = 5
 
@@ -48,6 +51,14 @@ func (id ID) Format() wire.Version {
 		return lastUnnamedFormat
 	}
 	return wire.Version(id & formatBits >> 1)
+}
+
+// OldestData returns the oldest format in which any of the cluster's data may have been written, or 5 if that is any up to 5.
+func (id ID) OldestData() wire.Version {
+	if id&restored != 0 {
+		return lastUnnamedFormat
+	}
+	return id.Format()
 }
 
 func (id ID) String() string { return fmt.Sprintf("%016x", uint64(id)) }

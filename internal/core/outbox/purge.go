@@ -11,6 +11,7 @@ import (
 
 // A receiver does not list the senders that v0.7.0 delivered from, so its erasure cannot have their shards purged.
 // Hence each shard that has had a send is purged once, when no node can go back to that release.
+// That goes for restored folders too, as they may be copies of that release's.
 
 type legacyPurge struct {
 	done    bool
@@ -19,7 +20,7 @@ type legacyPurge struct {
 
 func (c *courier) tickLegacyPurge(now time.Duration, date clock.Date) {
 	p := &c.legacyPurge
-	if p.done || now < p.retryAt || !c.progress.Sends || c.replica.FormatVersion() < command.SendersSince || c.replica.FoundedIn() >= command.SendersSince {
+	if p.done || now < p.retryAt || !c.progress.Sends || c.replica.FormatVersion() < command.SendersSince || c.replica.OldestData() >= command.SendersSince {
 		return
 	}
 	p.retryAt = now + call.Timeout

@@ -54,8 +54,8 @@ type Replica interface {
 	Date() (_ clock.Date, known bool)
 	// FormatVersion returns the one that the cluster writes.
 	FormatVersion() wire.Version
-	// FoundedIn returns the one that it began in.
-	FoundedIn() wire.Version
+	// OldestData returns the oldest one that its data may have been written in.
+	OldestData() wire.Version
 }
 
 // A Relay is one replica's. It is a state machine.

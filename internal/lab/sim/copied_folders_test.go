@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
-	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/core/cell"
 	"github.com/homestead-db/homestead/internal/core/founding"
@@ -100,7 +99,7 @@ func (w *world) declareOwnFoldersLost() {
 
 // restoreFolders gives every folder a new founding, as a copy on another machine.
 func (m mounts) restoreFolders() (restart func()) {
-	id := founding.NewID(m.random.Uint64(), wire.Newest)
+	id := founding.NewRestoredID(m.random.Uint64())
 	restart = all(m.copyFiles(m.nodes()...), m.changeMachines(m.nodes()...), m.kill(others(m.processes, m.nodes()...)...))
 	for _, p := range m.nodes() {
 		p.folder.founding.ID = id

@@ -12,25 +12,39 @@ import (
 func TestAShardThatSentBeforeAnUpgradeIsPurgedAfterIt(t *testing.T) {
 	t.Parallel()
 	for founded, want := range map[wire.Version]int{command.SendersSince - 1: 1, 0: 0} {
-		w := newWorld(newRandom(1), crampedLayout(), flaggedTrace())
-		w.outdated = founded
-		w.play(t, 1, func(w *world) {
-			expectTombstones := func(want int) {
-				w.run(10 * second)
-				shard := w.cluster.ShardOf(partition.Slot([]byte("ann")))
-				for _, p := range w.nodes() {
-					for _, c := range p.cells() {
-						data, _ := c.Snapshot()
-						found, err := command.Erasures(data, w.cluster.SlotsOf(c.Shard()))
-						data.Close()
-						w.expect(err == nil && (c.Shard() != shard || len(found) == want), "the sender's shard has %v (%v), and not %d", found, err, want)
-					}
+		playSend(t, founded, want, func(w *world) { w.finishUpgrade() })
+	}
+}
+
+func TestAShardThatSentIsPurgedAfterItsFoldersAreRestored(t *testing.T) {
+	t.Parallel()
+	playSend(t, command.SendersSince-1, 1, func(w *world) {
+		m := w.unattendedMounts()
+		m.restoreFolders()()
+		m.settle()
+	})
+}
+
+// playSend has a shard make a send, and counts the tombstones that it has after some change.
+func playSend(t *testing.T, founded wire.Version, want int, change func(*world)) {
+	w := newWorld(newRandom(1), crampedLayout(), flaggedTrace())
+	w.outdated = founded
+	w.play(t, 1, func(w *world) {
+		expectTombstones := func(want int) {
+			w.run(10 * second)
+			shard := w.cluster.ShardOf(partition.Slot([]byte("ann")))
+			for _, p := range w.nodes() {
+				for _, c := range p.cells() {
+					data, _ := c.Snapshot()
+					found, err := command.Erasures(data, w.cluster.SlotsOf(c.Shard()))
+					data.Close()
+					w.expect(err == nil && (c.Shard() != shard || len(found) == want), "the sender's shard has %v (%v), and not %d", found, err, want)
 				}
 			}
-			w.callAll(w.processes[0], callOf(call.Write, "ann", []string{"INCR", "ann"}, []string{"HS.SEND", "SET", "bob", "secret"}))
-			expectTombstones(0)
-			w.finishUpgrade()
-			expectTombstones(want)
-		})
-	}
+		}
+		w.callAll(w.processes[0], callOf(call.Write, "ann", []string{"INCR", "ann"}, []string{"HS.SEND", "SET", "bob", "secret"}))
+		expectTombstones(0)
+		change(w)
+		expectTombstones(want)
+	})
 }
