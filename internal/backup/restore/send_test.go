@@ -5,7 +5,10 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/homestead-db/homestead/internal/backup/archive"
+	"github.com/homestead-db/homestead/internal/base/partition"
 	"github.com/homestead-db/homestead/internal/redis/command"
+	"github.com/homestead-db/homestead/internal/redis/event"
 	"github.com/homestead-db/homestead/internal/storage/store"
 )
 
@@ -32,6 +35,26 @@ func TestOnlyTheRecordOfASplitCollectionWaitsForOtherPieces(t *testing.T) {
 		}
 		if strings.Join(got, " ") != want {
 			t.Errorf("%s is cut into %v, not %s", writes, got, want)
+		}
+	}
+}
+
+// Chosen users may be restored before an upgrade is finished, and v0.7.0 refuses that note.
+func TestOnlyAWholeRestoreLeavesANoteOfAFeed(t *testing.T) {
+	feed := &event.Feed{ID: 1, Name: "orders"}
+	p := &archive.Partition{Name: partition.Of(feed.Key(0))}
+	bank, err := new(archive.Banks).Load(p)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var tx store.Tx
+	pending := bank.NewPending()
+	pending.Begin(&tx, partition.Slot(p.Name))
+	new(command.Runner).Run(new(command.RelayProgram(event.Open, feed.Key(0), event.Encode(feed))), &tx, command.Env{Partition: p.Name}, nil)
+	p.Effects = pending.Commit(&tx, 1, nil)
+	for want, pattern := range [][]byte{0: []byte("*"), 1: nil} {
+		if u := (&job{Options: Options{Pattern: pattern}}).userOf(p); len(u.Writes) != want || u.Unkeyed != want {
+			t.Errorf("with the pattern %q, a feed's stream takes %d writes, of which %d have no key", pattern, len(u.Writes), u.Unkeyed)
 		}
 	}
 }

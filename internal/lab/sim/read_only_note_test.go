@@ -22,21 +22,25 @@ func TestAReadOnlyNoteHoldsUpNoRecovery(t *testing.T) {
 	}
 }
 
-// The write's other holders have lost their disks, and an operator has given those up.
+// leaveAWriteBehindAReadOnlyNote confirms one that only west[0] keeps. Its other holders lose their disks, and an operator gives those up.
+func (s *past) leaveAWriteBehindAReadOnlyNote(west, east []*process) {
+	restart := s.reboot(others(s.nodes(), west[0], west[1], east[0], east[1])...)
+	s.confirm()
+	s.watch.stopped, s.receipts = true, nil
+	restart = all(restart, s.reboot(west[0]))
+	west[0].readOnlyNote = true
+	s.boot((*process).emptied, west[1], east[0], east[1])
+	restart()
+	for range 15 {
+		s.run(second)
+		s.giveOrders()
+	}
+}
+
 func TestARecoveryWaitsForAWriteBehindAReadOnlyNote(t *testing.T) {
 	t.Parallel()
 	playPast(t, 3, func(s *past, west, east []*process) {
-		restart := s.reboot(others(s.nodes(), west[0], west[1], east[0], east[1])...)
-		s.confirm()
-		s.watch.stopped, s.receipts = true, nil
-		restart = all(restart, s.reboot(west[0]))
-		west[0].readOnlyNote = true
-		s.boot((*process).emptied, west[1], east[0], east[1])
-		restart()
-		for range 15 {
-			s.run(second)
-			s.giveOrders()
-		}
+		s.leaveAWriteBehindAReadOnlyNote(west, east)
 		s.expect(s.wait(s.read(s.gateway(usEast), s.user, history.Session)).Outcome == history.Refused, "old data was served")
 		west[0].readOnlyNote = false
 		s.obey()
@@ -47,17 +51,7 @@ func TestARecoveryWaitsForAWriteBehindAReadOnlyNote(t *testing.T) {
 func TestAMemberThatLosesItsFolderWhileItStandsAsideHasForgotten(t *testing.T) {
 	t.Parallel()
 	playPast(t, 3, func(s *past, west, east []*process) {
-		restart := s.reboot(others(s.nodes(), west[0], west[1], east[0], east[1])...)
-		s.confirm()
-		s.watch.stopped, s.receipts = true, nil
-		restart = all(restart, s.reboot(west[0]))
-		west[0].readOnlyNote = true
-		s.boot((*process).emptied, west[1], east[0], east[1])
-		restart()
-		for range 15 {
-			s.run(second)
-			s.giveOrders()
-		}
+		s.leaveAWriteBehindAReadOnlyNote(west, east)
 		last := s.boot((*process).emptied, west[0])
 		s.run(10 * second)
 		s.expect(s.wait(s.read(s.gateway(usEast), s.user, history.Session)).Outcome == history.Refused, "old data was served")
