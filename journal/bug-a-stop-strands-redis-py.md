@@ -8,11 +8,11 @@
 
 **Turned down.** Nodes without slots as spares: as primaries, they would fail `SCAN` for 15 s after each stop, and make `dbsize()` zero. As replicas, asyncio's client would keep that role for them after they had got slots, and leave them out of `SCAN`.
 
-**Our first form was wrong twice,** as a trace of the library showed.
+**We were wrong twice on the way.**
 
-- It gave the map at once. A failed pipeline refreshes 0.25 s later, by which time other tasks were amid transactions, and asyncio's client deadlocked on its own lock in 5 of 10 stops. The map now takes 0.3 s, and 20 of 20 passed.
-- asyncio's client asks that port first if it was its seed, also while the node is open, and could so have been moved too early. A host whose redis-py has been at the cluster port is now told to stay, at both ports.
+- Our first form gave the map at once. A failed pipeline refreshes 0.25 s later, by which time other tasks were amid transactions, and asyncio's client deadlocked on its own lock in 5 of 10 stops. The map now takes 0.3 s, and 20 of 20 passed.
+- asyncio's client asks that port first if it was its seed, so we told a host that had used the cluster port to stay at both. A model then showed that maps through a balancer flipped between healthy nodes, which split 24 pipelines in 7 stops (`clients/balanced_seed_splits_short_pipelines.py`). We took that out. Such an asyncio client now gets the node that its host's hash picks, as with `dynamic_startup_nodes=False`.
 
-**Cost.** A new process on such a host also stays with the node that it asks. The client lists one replica, so a command with `target_nodes=ALL_NODES` reaches its node twice. By our memory of the library, older releases of it ignore the replicas of a second claim. We have run only 7.4.
+**Cost.** The client lists one replica, so a command with `target_nodes=ALL_NODES` reaches its node twice. By our memory of the library, older releases of it ignore the replicas of a second claim. We have run only 7.4.
 
 **Tests.** `TestAClosedNodeGreetsRedisPyOnlyAtThePortThatItsMapHasToSpare`, `TestRedisPyHasOneNodeAndIsNeverRedirected`, `TestRedisPyOutlivesAllItsNodes`, and in `clients/` the scripts `stop_strands_redis_py_that_knows_one_node.py`, `stop_strands_a_busy_threaded_redis_py.py` and `stop_strands_a_hosts_other_workers.py`.

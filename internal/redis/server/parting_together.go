@@ -137,13 +137,7 @@ func (c *conn) closesTogether() bool {
 
 // noteLibrary follows a greeting.
 func (c *conn) noteLibrary() {
-	if !c.has(library.ClosesTogether) {
-		return
-	}
-	if c.routing != nil {
-		c.server.routedHosts.Store(c.host(), struct{}{})
-	}
-	if !c.server.options.Backend.Layout().Direct {
+	if c.has(library.ClosesTogether) && !c.server.options.Backend.Layout().Direct {
 		c.server.greetedUnrouted.Store(true)
 	}
 }

@@ -243,7 +243,7 @@ func TestRedisPyHasOneNodeAndIsNeverRedirected(t *testing.T) {
 		INCR c -> 1
 		WATCH c -> OK
 		` + multi("INCR c") + " -> [2]\n" + multi("INCR c") + " -> [3]")
-	r.anyKey.dialNamed("redis-py").play(`CLUSTER SLOTS -> [[0 16383 ["127.0.0.1" 13 "…" []]] …]`) // as asyncio's client may ask there first
+	r.anyKey.dialNamed("redis-py").play(`CLUSTER SLOTS -> [[0 16383 ["127.0.0.1" 11 "…" []]] …]`) // as at any node behind a balancer
 	r.closeHeld()
 	r.anyKey.dialNamed("redis-py").play(`CLUSTER SLOTS -> [[0 16383 ["127.0.0.1" 11 "…" []]] [0 0 ["127.0.0.1" 12 "…" []]] [0 0 ["127.0.0.1" 11 "…" []] ["127.0.0.1" 1 "…" []]]]`)
 }

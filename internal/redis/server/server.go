@@ -159,8 +159,6 @@ type Server struct {
 	// greetedUnrouted says that a cluster client of redis-py may be on the client port, as it came while maps named that.
 	// Otherwise a stop that takes long sets anyKeyPortParts.
 	greetedUnrouted, anyKeyPortParts atomic.Bool
-	// routedHosts has those whose redis-py has come to the cluster port.
-	routedHosts sync.Map
 	// putOff has the digests of some requests: see parting_loads.go.
 	putOff sync.Map
 
