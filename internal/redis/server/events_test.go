@@ -99,3 +99,25 @@ func TestALimitedUserLearnsNothingOfOtherKeys(t *testing.T) {
 		INFO keyspace -> -NOPERM…
 		INFO -> …keys=-1…`)
 }
+
+func TestAFailedCommandWithoutAKeyUndoesASend(t *testing.T) {
+	t.Parallel()
+	p := startRig(t, nil).dial()
+	for _, failing := range []string{"SELECT 1", "PING a b"} {
+		for _, send := range []string{"HS.SEND INCR b", "EVAL return(redis.call('hs.'..'send','incr','b')) 1 a"} {
+			p.play("MULTI -> OK\nPING -> QUEUED\n" + failing + " -> QUEUED\nDECR a -> QUEUED\n" + send + " -> QUEUED\nEXEC -> -ERR…\nEXISTS a -> 0")
+		}
+	}
+	p.play(`
+		MULTI -> OK
+		SELECT 1 -> QUEUED
+		DECR a -> QUEUED
+		PING a b -> QUEUED
+		EVAL return(7) 1 a -> QUEUED
+		EXEC -> [-ERR DB index… -1 -ERR wrong number… 7]
+		MULTI -> OK
+		SELECT 0 -> QUEUED
+		DECR a -> QUEUED
+		HS.SEND INCR b -> QUEUED
+		EXEC -> [OK -2 OK]`)
+}

@@ -36,6 +36,8 @@ type transaction struct {
 	writes   bool
 	// asides are the replies to queued commands that touch no key, such as PING.
 	asides []aside
+	// failed is the first of those commands that failed.
+	failed [][]byte
 
 	bytes, words int // against the limit on a request
 	heldBytes    int // of memory
@@ -113,7 +115,9 @@ func (c *conn) enqueue(spec *command.Spec, args [][]byte, rejection error) error
 	default:
 		reply, err := c.server.appendStateless(nil, spec, args)
 		if err != nil {
-			reply = resp.AppendError(nil, err.Error())
+			if reply = resp.AppendError(nil, err.Error()); tx.failed == nil {
+				tx.failed = cloneWords(args)
+			}
 		}
 		tx.asides = append(tx.asides, aside{len(tx.commands) + len(tx.asides), reply})
 	}
@@ -278,10 +282,15 @@ func (c *conn) exec() error {
 	}
 	program := &c.prepare(kind, tx.partition).Program
 	program.Mode, program.Watches, program.Commands = command.Multi, tx.watches, tx.commands
+	extra := 0
+	if tx.writes && tx.failed != nil { // it must fail at the home too, as only that knows whether there is a send to undo
+		program.Commands, extra = append(program.Commands, tx.failed), 1
+	}
 	var s shape
 	if asides := tx.asides; len(asides) > 0 {
 		s.render = func(out []byte, result *call.Result) []byte {
 			if replies, _, _ := resp.ParseReply(result.Reply); !result.Failed() && replies.Kind == resp.Array {
+				replies.Len -= extra
 				return appendWithAsides(out, replies, asides)
 			}
 			return appendResult(out, result)
