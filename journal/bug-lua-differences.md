@@ -8,6 +8,7 @@ A model found these, testing scripts beside Valkey. The tests are in `internal/r
 | `cjson.new` was missing, as a run has one set of settings. | A copy swaps its own in for each call. | `TestACopyOfCJSONHasItsOwnSettings` |
 | After `math.randomseed`, `math.random` gave other numbers, so an imported program put its users into other groups. | It is C's `lrand48`, as there. A seed's numbers thus change with the upgrade from v0.7.0. The first attempt also cut unseeded numbers from 53 bits to 31, so that ids made from them could collide. | `TestASeedGivesValkeysNumbers`, `TestRandomNumbersHaveOver31BitsUntilAScriptSeedsThem` |
 | Arithmetic on the string `inf` gave an error. | [Strings have metamethods](bug-tonumber-of-inf.md). | `TestNumbersAreAsInC` |
+| `string.format('%05s', 12)` padded with zeros, and so did `%05c`. Valkey pads text with spaces. | The flag is ignored. Such a text thus changes with the upgrade from v0.7.0. | `TestFormatPadsOnlyNumbersWithZeros` |
 
 ## The order of fields has no right answer
 

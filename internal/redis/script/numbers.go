@@ -81,19 +81,15 @@ func toNumber(f lua.Frame, i int) (float64, bool) {
 }
 
 // withNumbers returns the arguments for one of the interpreter's functions. Those whose letters of string.format
-// stand for numbers go through toNumber.
-func withNumbers(f lua.Frame, letters string) lua.Outcome {
-	var values []lua.Value
+// stand for numbers go through toNumber. It changes the values, if they have been copied already.
+func withNumbers(f lua.Frame, letters string, values []lua.Value) lua.Outcome {
 	for i := range min(f.ArgumentCount(), len(letters)) {
 		if letters[i] == 's' || letters[i] == 'q' {
 			continue
 		} else if _, known := f.CoerceNumber(i); known {
 			continue
 		} else if n, ok := toNumber(f, i); ok {
-			for len(values) < f.ArgumentCount() {
-				value, _ := f.Argument(len(values))
-				values = append(values, value)
-			}
+			values = withArguments(f, values)
 			values[i] = lua.Number(n)
 		}
 	}
@@ -103,17 +99,34 @@ func withNumbers(f lua.Frame, letters string) lua.Outcome {
 	return f.ReturnValues(values...)
 }
 
+// withArguments appends those that are not yet among the values.
+func withArguments(f lua.Frame, values []lua.Value) []lua.Value {
+	for len(values) < f.ArgumentCount() {
+		value, _ := f.Argument(len(values))
+		values = append(values, value)
+	}
+	return values
+}
+
 // conversions returns the letter for each argument of string.format, of which the format is the first.
-func conversions(format string) string {
+// If it asks to pad text with zeros, which Valkey ignores, it is also returned without those flags.
+func conversions(format string) (_ string, mended []byte) {
 	letters := []byte{'s'}
-	for {
-		_, format, _ = strings.Cut(format, "%")
-		if format = strings.TrimLeft(format, "-+ #.0123456789"); format == "" {
-			return string(letters)
-		} else if format[0] != '%' {
-			letters = append(letters, format[0])
+	for rest := format; ; rest = rest[1:] {
+		_, flags, _ := strings.Cut(rest, "%")
+		if rest = strings.TrimLeft(flags, "-+ #.0123456789"); rest == "" {
+			return string(letters), mended
+		} else if rest[0] != '%' {
+			letters = append(letters, rest[0])
 		}
-		format = format[1:]
+		for ; (rest[0] == 's' || rest[0] == 'c') && strings.Contains("-+ #0", flags[:1]); flags = flags[1:] {
+			if flags[0] != '0' {
+				continue
+			} else if mended == nil {
+				mended = []byte(format)
+			}
+			mended[len(format)-len(flags)] = ' ' // a flag that does nothing to text
+		}
 	}
 }
 

@@ -43,3 +43,8 @@ func TestASeedGivesValkeysNumbers(t *testing.T) {
 func TestRandomNumbersHaveOver31BitsUntilAScriptSeedsThem(t *testing.T) {
 	expect(t, "local odd = 0 for i = 1, 100 do local n = math.random() * (2^31 - 1) if math.abs(n - math.floor(n + 0.5)) > 0.01 then odd = odd + 1 end end return odd > 50", ":1")
 }
+
+func TestFormatPadsOnlyNumbersWithZeros(t *testing.T) {
+	expect(t, `return string.format('<%010s|%-04s|%05c|%005.2s|%5.0s|%0s>', 'ab', 'ab', 65, 'abc', 'a', 12)`, "<        ab|ab  |    A|   ab|     |12>")
+	expect(t, `return string.format('<%%05s|%05d|%%%03s|%05.1f|05s>', 12, 7, 1.5)`, "<%05s|00012|%  7|001.5|05s>")
+}

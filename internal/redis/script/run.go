@@ -350,7 +350,7 @@ func (m *machine) guards() functions {
 		"index": func(f lua.Frame) lua.Outcome { return f.ReturnNumber(float64(int32(truncate(numberArg(f, 0))))) },
 		"numbers": func(f lua.Frame) lua.Outcome {
 			m.weigh(f)
-			return withNumbers(f, "ff")
+			return withNumbers(f, "ff", nil)
 		},
 		"before_format": func(f lua.Frame) lua.Outcome {
 			const fieldBytes = 512 // the longest that a number or a padding gets
@@ -364,7 +364,12 @@ func (m *machine) guards() functions {
 				bytes += fieldBytes + growth*len(text)
 			}
 			m.reserve(f, float64(bytes))
-			return withNumbers(f, conversions(format))
+			var values []lua.Value
+			letters, mended := conversions(format)
+			if mended != nil {
+				values = withArguments(f, []lua.Value{lua.String(string(mended))})
+			}
+			return withNumbers(f, letters, values)
 		},
 		"before_match": m.beforeMatch,
 		"compile": func(f lua.Frame) lua.Outcome {
