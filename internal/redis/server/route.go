@@ -10,6 +10,7 @@ import (
 	"github.com/homestead-db/homestead/internal/redis/command"
 	"github.com/homestead-db/homestead/internal/redis/library"
 	"github.com/homestead-db/homestead/internal/redis/redirect"
+	"github.com/homestead-db/homestead/internal/redis/resp"
 	"github.com/homestead-db/homestead/internal/redis/slotmap"
 )
 
@@ -20,7 +21,8 @@ import (
 // a new map. MOVED makes it ask. The client also sends that request again, perhaps behind later ones, and from then
 // on sends the shard's requests to the other node, perhaps amid a transaction. So:
 //
-//   - Now and then a request gets MOVED, if no other for its partition is near it. The rest are passed on.
+//   - Now and then a request gets MOVED, if no other for its partition is near it, and its pipeline seems to have
+//     arrived whole. The rest are passed on.
 //   - Whatever still follows it for its slot gets MOVED too, if the client awaits its pipelines. Otherwise it waits
 //     here until the redirected one has run: see package redirect.
 //   - A WATCH begins only at the primary, and maps name that node for its slot until the transaction has ended.
@@ -52,7 +54,7 @@ var defaultRouteLimits = routeLimits{
 }
 
 const (
-	// maxMoves is how many redirected slots a connection remembers.
+	// maxMoves is how many redirected slots a connection remembers, apart from those whose requests keep their place.
 	maxMoves = 64
 	// maxSearchedBytes of a connection's input are searched for a partition's name. Any more may have it.
 	maxSearchedBytes = 1 << 20
@@ -73,7 +75,9 @@ const (
 
 // routing is the state of a connection to the cluster port.
 type routing struct {
-	moves []move // oldest first
+	// pipeline has its redirects if its client awaits its pipelines, and otherwise moves does.
+	pipeline redirect.Pipeline
+	moves    []move // oldest first
 	// strictUntil is when the latest of them has had time to arrive.
 	strictUntil time.Duration
 	// waited is by shard. The next agedBytes of its input came before the latest such wait, which began at the layout
@@ -145,7 +149,8 @@ func (c *conn) shardLayout(slot topology.Slot) (*topology.Layout, *topology.Shar
 func (c *conn) belongsHere(slot topology.Slot) bool {
 	_, shard := c.shardLayout(slot)
 	return shard.PrimaryOf(slot).Node == c.server.options.Self.ID && !c.awaitsOthers(slot, shard) && c.now >= c.routing.strictUntil &&
-		!c.routing.skipped.Has(c.routing.begunBytes) && (!c.server.turns.redirects.HasCopy(slot) || !c.has(library.SendsUnawaited))
+		c.routing.pipeline.Target(slot) == "" && !c.routing.skipped.Has(c.routing.begunBytes) &&
+		(!c.server.turns.redirects.HasCopy(slot) || !c.has(library.SendsUnawaited))
 }
 
 func (c *conn) isPrimary(slot topology.Slot) bool {
@@ -203,6 +208,9 @@ func (c *conn) routeSlot(slot topology.Slot, name []byte, spec *command.Spec, ar
 	defer c.countWaits(c.backlog.arrived, c.backlog.excused)
 	if c.setRouteDeadline(); !c.isPrimary(slot) {
 		c.routing.strays++
+	}
+	if addr := c.routing.pipeline.Target(slot); addr != "" {
+		return c.moved(slot, addr)
 	}
 	if err := c.followRedirect(slot); err != nil {
 		return err
@@ -322,15 +330,32 @@ func (c *conn) redirect(slot topology.Slot) error {
 }
 
 func (c *conn) redirectTo(slot topology.Slot, to topology.Endpoint) error {
-	r, m := c.routing, move{slot: slot, reply: redirection(slotmap.Moved(slot, to.Addr)), at: c.now}
-	r.moves = slices.DeleteFunc(r.moves, func(old move) bool { return old.slot == slot })
-	r.moves, r.strictUntil = append(r.moves[max(0, len(r.moves)+1-maxMoves):], m), c.now+c.server.limits.passingTime
+	r, reply, until := c.routing, c.moved(slot, to.Addr), c.now+c.server.limits.passingTime
+	if !c.has(library.SendsUnawaited) {
+		r.pipeline.Add(slot, to.Addr, until)
+		return reply
+	}
+	excess := len(r.moves) + 1 - maxMoves
+	r.moves = slices.DeleteFunc(r.moves, func(old move) (dropped bool) {
+		if dropped = old.slot == slot || excess > 0 && (old.id == 0 || c.now-old.at >= redirect.Memory); dropped {
+			excess--
+		}
+		return dropped
+	})
+	r.moves, r.strictUntil = append(r.moves, move{slot: slot, reply: reply, at: c.now}), until
+	return reply
+}
+
+func (c *conn) moved(slot topology.Slot, addr string) redirection {
 	c.server.redirected.Add(1)
-	return m.reply
+	return redirection(slotmap.Moved(slot, addr))
 }
 
 // redirectAgain is for a slot whose earlier request may be on its way to another node, and must be followed there.
 func (c *conn) redirectAgain(slot topology.Slot) error {
+	if c.routing.pipeline.EverMoved(slot) {
+		return c.redirect(slot)
+	}
 	earlier, ok := c.moveOf(slot)
 	if !ok || earlier.id != 0 {
 		return nil
@@ -363,7 +388,11 @@ func (c *conn) redirectIfAlone(slot topology.Slot, name []byte, words [][]byte, 
 	// A drain may mean that the client has turned already, and has sent later requests to the other node.
 	drained := func() bool { return r.begunBytes < r.drainedBytes }
 	awaits := !unawaited || !r.overlaps && (c.inMulti() || r.submitted >= c.server.limits.awaitedCalls)
-	if !leaves && (drained() || !awaits && !reads || unawaited && c.queue.holds(slot) || c.mayFollow(name)) {
+	if !leaves && (drained() || !awaits && !reads || unawaited && c.queue.holds(slot) || !unawaited && r.readsOn || c.mayFollow(name)) {
+		return nil
+	}
+	if c.amidPipeline() {
+		r.tryAt = c.now + c.server.limits.redirectInterval // as some packet or other does end with a request
 		return nil
 	}
 	// The reply must leave as soon as it is made, as the request keeps its place only briefly.
@@ -372,7 +401,7 @@ func (c *conn) redirectIfAlone(slot topology.Slot, name []byte, words [][]byte, 
 	}
 	c.socket.Recheck()
 	c.readAhead()
-	if r.tryAt = c.now + c.server.limits.redirectInterval; !leaves && (c.queue.calls > 0 || drained() || c.mayFollow(name)) {
+	if r.tryAt = c.now + c.server.limits.redirectInterval; !leaves && (c.queue.calls > 0 || drained() || c.mayFollow(name) || c.amidPipeline()) {
 		r.tryAt += 3 * c.server.limits.redirectInterval // as the wait has held up its other requests in vain
 		return nil
 	}
@@ -435,6 +464,19 @@ func (c *conn) mayFollow(name []byte) bool {
 	behind, _ := c.inputBehind() // as two arrivals may share the name
 	offset = r.ranBytes
 	return foundIn(behind)
+}
+
+// amidPipeline reports whether a client that awaits its pipelines is evidently still sending one.
+func (c *conn) amidPipeline() bool {
+	if c.has(library.SendsUnawaited) {
+		return false
+	}
+	input, known := c.inputBehind()
+	var words [][]byte
+	for size := 1; size > 0; input = input[size:] {
+		words, size = resp.AppendWords(words[:0], input, c.parser.Limits)
+	}
+	return !known || len(input) > 0 || c.routing.readsOn
 }
 
 // inputBehind returns what has been read behind the running request, unless that is too much.
