@@ -115,12 +115,14 @@ func (f *follower) extend(ctx context.Context, t *tail, date stream.Date) (err e
 
 // beginCopy has a turn, which the copy gives back.
 func (f *follower) beginCopy(ctx context.Context) error {
+	format := f.origin(ctx, 0).Format // first, as an upgrade may be finished at any time
 	snapshot, err := f.source.Open(ctx)
 	if err != nil {
 		<-f.turns
 		return err
 	}
 	g := f.archive.NewGeneration(f.source.Number, snapshot.Date, snapshot.Cursor)
+	g.Copy.Began = format
 	ctx, cancel := context.WithCancel(ctx)
 	c := &copying{cancel: cancel, done: make(chan struct{})}
 	f.next, f.copying, f.keptAt = newTail(g), c, time.Time{}

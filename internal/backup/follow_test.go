@@ -162,6 +162,51 @@ func TestTwoFirstCopiesLeaveNoDateBetweenThem(t *testing.T) {
 	}
 }
 
+// An upgradingHost's cluster finishes its upgrade just after some kind of request.
+type upgradingHost struct {
+	mockHost
+	after  stream.Op
+	format *wire.Format
+}
+
+func (h upgradingHost) Origin() archive.Origin {
+	origin := h.mockHost.Origin()
+	origin.Format = max(stream.Since, h.format.Version())
+	return origin
+}
+
+func (h upgradingHost) Ask(ctx context.Context, r *stream.Request) (*stream.Response, error) {
+	if r.Op == h.after {
+		defer h.format.Raise(wire.Newest)
+	}
+	return h.mockHost.Ask(ctx, r)
+}
+
+func TestACopyAcrossAnUpgradeCountsAsOfTheEarlierFormat(t *testing.T) {
+	for _, after := range []stream.Op{stream.Open, stream.Chunk} {
+		withMockShard(t, func(t *testing.T, s *mockShard) {
+			ctx, host := t.Context(), upgradingHost{mockHost{s, 2}, after, new(wire.Format)}
+			s.kept[host.id] = time.Hour
+			a := must(archive.Create(ctx, bucket.Folder(t.TempDir()), nil, host.Origin()))
+			f := NewAgent(Schedule{Every: time.Second, BytesPerSecond: 1 << 20}, topology.Node{ID: host.id}, host, slog.New(slog.DiscardHandler)).newStandby(0).newFollower(a)
+			defer f.endChecks()
+			for _, want := range []bool{true, false} {
+				for ; f.copying == nil; time.Sleep(segmentTime) {
+					must(f.step(ctx))
+				}
+				<-f.copying.done
+				must(0, a.Renew(ctx, host.Origin()))
+				for g := f.next; f.current != g; time.Sleep(segmentTime) {
+					must(f.step(ctx))
+				}
+				if got := must(a.At(ctx, f.current.From, nil)).BeganInFormat6(); got != want {
+					t.Errorf("with the upgrade after request %d, a copy that began in format 6 (%t) counts as such: %t", after, want, got)
+				}
+			}
+		})
+	}
+}
+
 func TestAgentsKeepOneFollowerUntilAnUpgradeIsFinished(t *testing.T) {
 	mockFormat = stream.Since
 	defer func() { mockFormat = wire.Newest }()

@@ -58,6 +58,8 @@ type Copy struct {
 	Bytes int64
 	// Erasures says whether it has a list of those. In format 6 it is zero, for unknown.
 	Erasures uint8
+	// Began is a format that the cluster had reached before the snapshot. It is zero if the copy also ended in format 6.
+	Began wire.Version
 }
 
 const noErasures, someErasures = 1, 2
@@ -68,6 +70,7 @@ func (x *Copy) Code(c *wire.Codec) {
 	x.Cursor.Code(c)
 	if wire.Int(c, &x.Bytes); c.Since(receiptsFormat) {
 		wire.Int(c, &x.Erasures)
+		wire.Int(c, &x.Began)
 	}
 }
 

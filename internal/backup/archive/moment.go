@@ -193,5 +193,5 @@ func (m *Moment) Cursor(shard topology.Shard) stream.Cursor { return m.generatio
 
 // BeganInFormat6 reports whether any of its copies did.
 func (m *Moment) BeganInFormat6() bool {
-	return slices.ContainsFunc(m.ShardsRead(), func(s topology.Shard) bool { return m.generations[s].Copy.Erasures == 0 })
+	return slices.ContainsFunc(m.ShardsRead(), func(s topology.Shard) bool { return m.generations[s].Copy.Began <= firstFormat })
 }
