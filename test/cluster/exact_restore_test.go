@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"path/filepath"
 	"strings"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/homestead-db/homestead/internal/lab/dev"
 	"github.com/homestead-db/homestead/internal/lab/dev/devtest"
+	"github.com/homestead-db/homestead/internal/redis/command"
 )
 
 func TestAResumedRestoreKeepsHomesAndPinsAndNoErasedUser(t *testing.T) {
@@ -147,6 +149,38 @@ func TestARestoreLiftsAFenceAlthoughItsKeysHaveExpired(t *testing.T) {
 			t.Errorf("the user's other key reads %s", got)
 		}
 	}
+}
+
+func TestAnotherClustersErasureNeitherCountsHereNorOutdatesOurs(t *testing.T) {
+	options := dev.Options{Shards: 1, Workload: twoNearRegions()}
+	old, w := startWith(t, options), open(t, devtest.Start(t, options).ManifestPath())
+	theirs, ours := "file://"+filepath.Join(t.TempDir(), "backups"), "file://"+filepath.Join(t.TempDir(), "backups")
+	order := []any{"HS.DO", "{ann}", "ONCE", "order", "RUN", 3, "SET", "order:{ann}", "tulips"}
+	w.surely(usWest, order...)
+	w.expectTool(true, "has every write", "backup", "create", "--to", ours, "--addr", w.addrIn(usWest))
+	w.surely(usWest, "DEL", "order:{ann}")
+
+	old.surely(usWest, "HS.ERASE", "{ann}")
+	old.surely(usWest, "HS.LOAD", "bob", 0, math.MaxInt64, "put", command.Tombstone([]byte("bob"), time.Now().Add(time.Hour).UnixMilli())) // as by a fast clock
+	wish := []any{"HS.DO", "{ann}", "ONCE", "wish", "RUN", 3, "APPEND", "wishes:{ann}", "kettle"}
+	old.surely(usWest, wish...)
+	old.surely(usWest, "SET", "wishes:{bob}", "teapot")
+	old.expectTool(true, "has every write", "backup", "create", "--to", theirs, "--addr", old.addrIn(usWest))
+	wishes := []string{"restore", "--from", theirs, "--addr", w.addrIn(usWest), "--other-cluster", "--break-sends", "--match", "wishes:*", "--replace"}
+	w.expectTool(true, "Restored 2 keys", wishes...)
+	for _, repeat := range [][]any{order, wish} {
+		if err := w.do(usWest, repeat...).Err(); redis.HasErrorPrefix(err, "ERASED") {
+			t.Errorf("the id %q has lost its reply", repeat[3])
+		}
+	}
+	w.expectTool(true, "Restored 1 key", "restore", "--from", ours, "--addr", w.addrIn(usWest), "--partition", "ann", "--match", "order:*")
+	if got := w.strongly(usWest, "{ann}", []any{"MGET", "order:{ann}", "wishes:{ann}"}); got != "[[tulips kettle]]" {
+		t.Errorf("her keys read %s", got)
+	}
+
+	w.surely(usWest, "HS.ERASE", "{ann}")
+	w.surely(usWest, "HS.ERASE", "{bob}")
+	w.expectTool(true, "Left out 2 that have been erased", wishes...)
 }
 
 func TestRestoringOneUserKeepsTheTotalOfTheirSends(t *testing.T) {

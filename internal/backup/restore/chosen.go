@@ -65,6 +65,9 @@ func (j *job) restoreChosen(ctx context.Context, a *archive.Archive) error {
 					return j.settle(u, errOtherSends)
 				}
 				region, _ := j.homeOf(p)
+				if err := s.leaveErasureBehind(j.serverFor(region), u); err != nil {
+					return err
+				}
 				return s.replace(j.serverFor(region), u)
 			} else if p.Erased {
 				j.count(func(r *Result) { r.Erased++ })
@@ -77,6 +80,24 @@ func (j *job) restoreChosen(ctx context.Context, a *archive.Archive) error {
 		return errNoMatch
 	}
 	return err
+}
+
+// leaveErasureBehind is for a user who was erased in another cluster, and came back. Here that erasure would
+// void their replies, and hide them from this cluster's own backups. Nor can its date be compared
+// with that of one here, so any erasure but the same, which a whole restore has brought, counts as later.
+func (s *sender) leaveErasureBehind(to *load.Server, u *user) error {
+	if !s.foreign || u.ErasedAt == 0 {
+		return nil
+	}
+	err := do(s.ctx, to, s.erasedUser(u.name, u.ErasedAt).step(0, command.LoadPut, nil)...).Err()
+	if redis.HasErrorPrefix(err, command.LoadErasedCode) { // by the same, or by one that fails the user's own steps
+		return nil
+	} else if err != nil {
+		return fmt.Errorf("restoring %.64q: %w", u.name, err)
+	}
+	ids := movedIDs(u.Writes[:u.Unkeyed], u.name, s.nowMillis)
+	u.Writes, u.Unkeyed, u.ErasedAt = append(ids, u.Writes[u.Unkeyed:]...), len(ids), 0
+	return nil
 }
 
 // hasOnlyExpired reports whether a user without keys had some at the moment, and so is to be replaced all the same.

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"io"
 	"math"
-	"slices"
 
 	"github.com/redis/go-redis/v9"
 
@@ -132,15 +131,21 @@ func (m *Import) each(ctx context.Context, visitors ...func(*user) error) error 
 
 func idsOf(p *archive.Partition, nowMillis int64) *user {
 	u := &user{name: p.Name, Load: command.Loadable(p.Effects, nil, nowMillis)}
-	// A marker would erase the replies that the user already has in the cluster.
-	u.ErasedAt, u.Writes = math.MaxInt64, slices.DeleteFunc(u.Writes, func(w store.Write) bool {
+	for _, w := range u.Writes {
 		if key, ok := command.UserKey(w.Space, w.Key); ok && bytes.Equal(key, p.Name) {
 			u.Keys--
 		}
-		return !isOnceID(w)
-	})
-	for i := range u.Writes {
-		u.Writes[i] = command.MoveOutcome(u.Writes[i], p.Name, nowMillis)
 	}
+	u.ErasedAt, u.Writes = math.MaxInt64, movedIDs(u.Writes, p.Name, nowMillis)
 	return u
+}
+
+// movedIDs picks a user's ONCE ids for another cluster. A marker would erase the replies that the user already has there.
+func movedIDs(writes []store.Write, name []byte, nowMillis int64) (ids []store.Write) {
+	for _, w := range writes {
+		if isOnceID(w) {
+			ids = append(ids, command.MoveOutcome(w, name, nowMillis))
+		}
+	}
+	return ids
 }
