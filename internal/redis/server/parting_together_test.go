@@ -159,3 +159,12 @@ func TestAClosedNodeGreetsRedisPyOnlyAtThePortThatItsMapHasToSpare(t *testing.T)
 		}
 	}
 }
+
+func TestRedisPyKnowsOtherNodesThoughOneHasAllSlots(t *testing.T) {
+	r := startRoutedRig(t, nil)
+	r.backend.setLayout(true, func(topology.Shard) topology.NodeID { return r.options.Self.ID })
+	layout := *r.backend.Layout()
+	layout.Running = []topology.Endpoint{portOf(1, 10), portOf(3, 10), portOf(2, 10)}
+	r.backend.layout.Store(&layout)
+	r.dialAs("redis-py").play(`CLUSTER SLOTS -> [[0 16383 ["127.0.0.1" 13 "…" []]] [0 0 ["127.0.0.1" 13 "…" []] ["127.0.0.1" 3 "…" []] ["127.0.0.1" 1 "…" []] ["127.0.0.1" 2 "…" []]]]`)
+}

@@ -99,8 +99,9 @@ const maxSpares = 5
 // AppendWithSpares is AppendSole for redis-py, which forgets the nodes that it was given in favour of those in its map, and
 // routes by the first claim. Last claims name spares for it to ask. A client that is to stay gets the process that answers.
 //
-// The very last has its node's other port as a replica, as every spare may be gone by the time that the node stops. The port
-// is never a primary in such a map, which matters as asyncio's client keeps the role under which it first met an address.
+// The very last has its node's other port as a replica, as every spare may be gone by the time that the node stops. If there
+// is no spare, it has those of the nodes without slots too. Such a port is never a primary in these maps, which matters as
+// asyncio's client keeps the role under which it first met an address.
 func (m *Map) AppendWithSpares(out []byte, clientHost string, stay, resp3 bool) []byte {
 	nodes := m.servingFor(clientHost)
 	if self := m.primaries[0]; stay {
@@ -108,8 +109,17 @@ func (m *Map) AppendWithSpares(out []byte, clientHost string, stay, resp3 bool) 
 	}
 	nodes = nodes[:min(len(nodes), 1+maxSpares)]
 	spares := slices.Collect(slices.Chunk(nodes[1:], 1))
-	if other := m.otherPorts[nodes[0].node]; other != nil && other.id != nodes[0].id {
-		spares = append(spares, []*primary{nodes[0], other})
+	last, owners := nodes[:1:1], nodes[:1:1]
+	if len(spares) == 0 {
+		owners = append(owners, m.idle[:min(len(m.idle), maxSpares)]...)
+	}
+	for _, p := range owners {
+		if other := m.otherPorts[p.node]; other != nil && other.id != p.id && !slices.Contains(last, other) {
+			last = append(last, other)
+		}
+	}
+	if len(last) > 1 {
+		spares = append(spares, last)
 	}
 	out = appendClaim(resp.AppendArray(out, 1+len(spares)), topology.SlotRange{End: topology.Slots}, resp3, nodes[0])
 	for _, spare := range spares {

@@ -2,7 +2,7 @@
 dynamic_startup_nodes=False. Threads send short pipelines (DEL, RPUSH a, RPUSH b). Their node gets SIGTERM. After a pipeline without an error, its list must be [a, b].
 --control makes the balancer always prefer the same node. --stops=N (6). --no-script leaves out the script_load with which each program begins."""
 from lib.real import *
-import itertools, random, redis
+import random, redis
 
 def opt(name, default): return next((a.split("=")[1] for a in sys.argv if a.startswith(f"--{name}=")), default)
 BALANCER = 13999
