@@ -18,6 +18,7 @@ Models left these while testing or fixing. None has a script yet. "Seen" means t
 - Seen once: after the founder's disk was lost amid a founding, a repeated `found` exited with 0 while status asked for `vouch`. A repeated one may also skip the `vouch` on stale folders from amid a founding.
 - Seen once: when `note-stamp` could not be saved on a full data disk, status also blamed the cache.
 - Not tried: shards of several GB, `WATCH` and blocked reads across an order, and clones whose note and data were imaged at different moments.
+- Seen once each: Pebble panicked on a failed sync. Passing `EIO` on every node of two regions left them waiting for an operator, though no disk had lost anything.
 
 ## Regions and upgrades
 
@@ -36,7 +37,11 @@ Models left these while testing or fixing. None has a script yet. "Seen" means t
 - Through a gateway alone, a whole restore cannot see the `ONCE` ids of a cluster that `restore-folders` filled and that was then emptied.
 - An import does not store a promotion that it sees before its first write. After an expiry, a key that `--skip` left out may make a clean restart of the source look like a loss.
 - Replacing every node drops the log that a stalled `[backup]` has yet to read.
-- `restore --other-cluster` copies an erasure's tombstone, which may hide that user from the target's earlier backups.
+- `restore --other-cluster` from a backup of format 7 may miss a send that the target received under v0.7.0, if v0.7.0 filled the target by a whole restore.
+- A whole restore into an emptied cluster brings tombstones, which may hide users from that cluster's earlier backups. An erasure that an order gives up may hide that user's later writes from every restore.
+- A node that starts without the share of its `file://` history bucket takes its objects for lost, and puts new ones on the disk beneath the mount point.
+- A claim's late PUT after a reboot may pass for a clone's. A replaced dead node may stay listed, so that its objects are never swept. A resumed `export --at end` checks sends against the new ends.
+- Seen: a backup had a gap of 0.2 s in its moments after most volumes were unmounted, and another after a full restart during an outage of S3.
 - Seen once: `homestead_purges_due` was still 1 on two nodes 150 s after an outage of the bucket and a wipe.
 - Seen: steps of clocks amid faults left holes of 4 to 11 s in the moments that a backup can restore.
 - Not tried: managed Redis, proxies that balance over several servers, and Valkey's atomic migration of slots.
@@ -59,6 +64,9 @@ Models left these while testing or fixing. None has a script yet. "Seen" means t
 - Seen: at clean stops, redis-py's asyncio client twice raised `TypeError`, and once `RedisClusterException`. Its blocking one once could not connect during a rolling restart of two shards.
 - If a shard's order came before `finish-upgrade`, and a stream's shard later goes back to a snapshot from before it, the stream may pass over that shard's changes.
 - A tombstone from a fast clock that is told again after a gap may hide later writes from a feed. One stuck stream ends a replacement's wait for healthy feeds too.
+- While a courier's scans fail, `sends_waiting` leaves out the sends that it cannot read.
+- A keyless `EVAL_RO` that is refused gives rueidis `TRYAGAIN`, so it may be sent again out of order.
+- Seen: after cluster ports were turned on, an asyncio client that was not restarted kept a usual port as a primary, and counted keys twice.
 - Seen: over six clean stops, ioredis's cluster client got 1,357 `TRYAGAIN`s for blocking pops, and each stop took 12 s where 2 is usual.
 - Seen: Lua passes `0.00001234` to a command where Valkey passes `1.234e-5`, and `next(math)` is empty.
 - An `HS.ERASE` that is sent may fail the same sender's following sends with `ERASED`.
