@@ -3,9 +3,7 @@ package marks
 import (
 	"context"
 	"errors"
-	"fmt"
 	"os"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -14,19 +12,14 @@ import (
 	"github.com/homestead-db/homestead/internal/sys/directio"
 )
 
-// A roster's file is text, in records of one length: first its id and its stamp, and then each entry. Records keep their places and
-// cross no sector, so a torn write mixes only old ones and new. v0.7.0 has just the id and each entry's first line.
 const (
-	idLayout    = "roster %x\n"
-	shiftLayout = "founding %x, shard %d, shift %d\n"
-	termLayout  = "term %x, last %x %x\n"
-	recordBytes = 128
 	// mendInterval is how often the file is tried, even on an idle node.
 	mendInterval = time.Second
 	pageBytes    = 4 << 10
 )
 
-// A rosterFile is overwritten in place, which costs one sync, and on most file systems no room. It may be nil.
+// A rosterFile is overwritten in place, which costs one sync, and on most file systems no room. Only a new entry has it
+// replaced, as that changes the header too. It may be nil.
 //
 // Once it has the roster's id, it vouches after a reboot for any folder that is not behind it. So from then on,
 // a save that fails waits until it succeeds. So does any while the folder lacks the stamp, as an earlier file may vouch for it.
@@ -46,26 +39,27 @@ type rosterFile struct {
 	mu       sync.Mutex
 	content  []byte
 	from, to int // what is unsaved of it
+	// grown says that it has entries which its header does not count.
+	grown bool
 	// stamp is the content's, and spent says that some file has had it.
 	stamp stamp
 	spent bool
 }
 
 // OpenRoster returns that of the node with some identity, for whatever is mounted as some folder. It is in the user's
-// cache. If there is none yet, it gets the given id.
+// cache. If there is none yet, or it is damaged, it gets the given id.
 //
 // With an error it returns one that is saved as soon as it can be. Folders must still take shifts, or an earlier roster would count against them.
 func OpenRoster(folder, identity string, id uint64, failed func(error)) (*Roster, error) {
 	r := NewRoster(time.Now)
-	r.ID = id
 	path, err := notePath("rosters", folder, identity)
 	if err != nil {
 		path = "" // and every rewrite says why
 	}
 	saved, unread := os.ReadFile(path)
-	f := &rosterFile{folder: folder, path: path, failed: failed, content: blankRecord(), stamp: stampIn(saved), spent: true}
-	hasID := r.parse(string(saved))
-	f.vouches.Store(hasID || directio.Unreadable(unread))
+	f := &rosterFile{folder: folder, path: path, failed: failed, content: make([]byte, recordBytes), stamp: stampIn(saved), spent: true}
+	sound, hasID := r.parse(saved)
+	f.vouches.Store(hasID || !sound || directio.Unreadable(unread)) // as the next read may be right
 	if hasID {
 		f.stamp = f.stamp.takenBy(folder)
 	} else {
@@ -85,37 +79,16 @@ func OpenRoster(folder, identity string, id uint64, failed func(error)) (*Roster
 	return r, err
 }
 
-func (r *Roster) parse(saved string) (hasID bool) {
-	ids, _ := fmt.Sscanf(saved, idLayout, &r.ID) // or else it keeps the given one
-	previous := ""
-	for line := range strings.Lines(saved + "\n") {
-		if e, ok := parseShift(previous); ok && e.shard != stampShard {
-			_, _ = fmt.Sscanf(line, termLayout, &e.term, &e.progress.Last.Term, &e.progress.Last.Index) // or else it is v0.7.0's
-			r.raise(e)
-		}
-		previous = line
-	}
-	return ids == 1
-}
-
-func parseShift(line string) (e entry, ok bool) {
-	_, err := fmt.Sscanf(line, shiftLayout, &e.founding, &e.shard, &e.progress.Shift)
-	return e, err == nil
-}
-
-func blankRecord() []byte { return fmt.Appendf(nil, "%*s", recordBytes, "\n") }
-
 // put changes an entry's record, which may be the one after the last.
 func (f *rosterFile) put(e entry, place int) {
 	if f == nil {
 		return
 	}
-	record := blankRecord()
-	_ = fmt.Appendf(record[:0], shiftLayout+termLayout,
-		e.founding, e.shard, e.progress.Shift, uint64(e.term), uint64(e.progress.Last.Term), e.progress.Last.Index)
+	record := e.record(place)
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	at := (place + 1) * recordBytes
+	f.grown = f.grown || at == len(f.content)
 	f.content = append(f.content, record[copy(f.content[at:], record):]...)
 	f.from, f.to = min(f.from, at), max(f.to, at+recordBytes)
 }
@@ -149,7 +122,7 @@ func (f *rosterFile) trySave() bool {
 	defer f.writingSince.Store(nil)
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if !f.failing.Load() && f.from < f.to && f.overwrite(f.content[f.from:f.to], f.from) != nil {
+	if !f.failing.Load() && f.from < f.to && (f.grown || f.overwrite(f.content[f.from:f.to], f.from) != nil) {
 		f.mend()
 	}
 	f.from, f.to = len(f.content), 0
@@ -173,8 +146,8 @@ func (f *rosterFile) rewrite() error {
 	if f.spent && !f.isStamped() {
 		f.stamp.file, f.spent = newInstance(), false
 	}
-	copy(f.content, blankRecord())
-	copy(f.content, f.stamp.String())
+	copy(f.content, f.stamp.header(len(f.content)/recordBytes-1))
+	f.grown = false
 	err := CheckNotes(f.folder)
 	if err == nil {
 		err = writeNote(f.path, f.content)
@@ -195,13 +168,15 @@ func (f *rosterFile) rewrite() error {
 }
 
 // rewriteInPlace begins at the end. v0.7.0's entries are shorter, so none is lost if the file cannot grow.
+// The header comes last and alone, so that it never counts an entry which a power cut has taken.
 func (f *rosterFile) rewriteInPlace() error {
-	for at := (len(f.content) - 1) / pageBytes * pageBytes; at >= 0; at -= pageBytes {
-		if err := f.overwrite(f.content[at:min(at+pageBytes, len(f.content))], at); err != nil {
+	for page := (len(f.content) - 1) / pageBytes * pageBytes; page >= 0; page -= pageBytes {
+		at := max(page, recordBytes)
+		if err := f.overwrite(f.content[at:min(page+pageBytes, len(f.content))], at); err != nil {
 			return err
 		}
 	}
-	return nil
+	return f.overwrite(f.content[:recordBytes], 0)
 }
 
 func (f *rosterFile) mend() {

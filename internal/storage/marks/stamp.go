@@ -34,10 +34,6 @@ type stamp struct {
 	mask uint64
 }
 
-func (s stamp) String() string {
-	return fmt.Sprintf(idLayout+shiftLayout, s.id, s.file, stampShard, int64(s.mask))
-}
-
 func stampIn(saved []byte) (s stamp) {
 	if _, err := fmt.Sscanf(string(saved), idLayout, &s.id); err != nil {
 		return stamp{}
@@ -65,12 +61,12 @@ func (s stamp) takenBy(folder string) stamp {
 // readStamp returns a folder's, and reports whether it has ever had one. That may be damaged, and is then zero.
 func readStamp(folder string) (_ stamp, found bool) {
 	saved, err := os.ReadFile(filepath.Join(folder, stampFile))
-	return stampIn(saved), !errors.Is(err, fs.ErrNotExist)
+	return stampIn([]byte(recordIn(saved, 0))), !errors.Is(err, fs.ErrNotExist)
 }
 
 func stampFolder(folder string, s stamp) error {
 	if last, _ := readStamp(folder); last == s {
 		return nil
 	}
-	return atomicfile.WriteDurably(filepath.Join(folder, stampFile), []byte(s.String()), 0o600)
+	return atomicfile.WriteDurably(filepath.Join(folder, stampFile), s.header(0), 0o600)
 }
