@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/homestead-db/homestead/internal/lab/knownbug"
+	"github.com/homestead-db/homestead/internal/storage/bucket/buckettest"
 	"github.com/homestead-db/homestead/internal/storage/history"
 	"github.com/homestead-db/homestead/internal/storage/offload"
 )
@@ -138,6 +139,47 @@ func TestObjectsStillGoOnceANodeIsAlone(t *testing.T) {
 		}
 		c.expectAll()
 	}
+}
+
+// bootOn is boot with another bucket.
+func (c *claimant) bootOn(id uint64, b *buckettest.Memory) *claimant {
+	moved := &claimant{new(*c.tiered), c.saved}
+	moved.bucket = b
+	return moved.boot(id)
+}
+
+// newMover returns a node that has left one bucket for another.
+func newMover(t *testing.T) (c *claimant, former *buckettest.Memory) {
+	c = (&claimant{tiered: newTiered(t, vfs.NewCrashableMem(), offload.Everything)}).boot(1)
+	c.tend()
+	former, c = c.bucket, c.bootOn(2, new(buckettest.Memory))
+	c.tend()
+	return c, former
+}
+
+func TestANodeThatReturnsToAFormerBucketTakesItselfForNoClone(t *testing.T) {
+	c, former := newMover(t)
+	c = c.bootOn(3, former)
+	c.tend()
+	knownbug.Expect(t, "return-to-a-former-bucket", func(t testing.TB) {
+		if spared := c.store.tier.Spared(); len(spared) > 0 {
+			t.Errorf("it lists %v", spared)
+		}
+	})
+}
+
+func TestACloneInAFormerBucketDeletesNothingOfAnOriginalThatReturns(t *testing.T) {
+	original, former := newMover(t)
+	clone := original.bootOn(3, former)
+	clone.tend()
+	original = original.bootOn(4, former)
+	original.tend(clone)
+	original.uploadAgain()
+	clone.tend()
+	clone.now = clone.now.Add(2 * time.Hour)
+	clone.tend()
+	original.restart()
+	original.expectAll()
 }
 
 func TestACloneLeavesANodeAloneThatItsOriginalHasGained(t *testing.T) {
