@@ -27,6 +27,7 @@ func TestAnUnreadableSectorOfAnyFileIsDamage(t *testing.T) {
 	sh, outcome := openShard(s, testSlots), once.Outcome{RESP2: []byte(noise(9000))}
 	check(sh.Apply(appendPut(nil, testSlots.First, Outcomes, []byte("id"), outcome.Append(nil))))
 	check(errors.Join(sh.Freeze([]byte("meta")).Write(), s.Close()))
+	check(must(disk.Open(testVolume)).Sync()) // or the crash may bring back an obsolete file, which nothing reads
 	disk = disk.CrashClone(vfs.CrashCloneCfg{})
 
 	for _, name := range filesIn(disk, testVolume, "*") {
