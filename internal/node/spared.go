@@ -52,10 +52,15 @@ func (n *node) startedOnCopy() bool {
 }
 
 func (n *node) bucketClaim() *offload.Claim {
-	saved, _ := n.keptFile(claimFile)
+	path := filepath.Join(n.config.Dir, claimFile)
+	saved, err := os.ReadFile(path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		n.logger.Warn("cannot read the saved "+claimFile, "error", err)
+		saved = []byte("unreadable") // a stamp that no claim has, as a folder without any takes over all
+	}
 	return &offload.Claim{Boot: n.marks.Instance, Saved: saved, Save: func(stamps []byte) error {
 		n.anchor.Check()
-		return atomicfile.WriteDurably(filepath.Join(n.config.Dir, claimFile), stamps, 0o600)
+		return atomicfile.WriteDurably(path, stamps, 0o600)
 	}}
 }
 

@@ -210,7 +210,7 @@ func (t *Tier) eachStub(dir string, visit func(objectID)) error {
 			}
 		} else if info, gone := t.fs.Stat(path); gone == nil && info.IsDir() {
 			err = t.eachStub(path, visit)
-		} else if dir == t.dir {
+		} else if dir == t.dir || !errors.Is(gone, os.ErrNotExist) {
 			err = gone
 		}
 	}
