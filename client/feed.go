@@ -55,7 +55,7 @@ type Change struct {
 	Key string
 	// Op is set, update, del or expired, and Type is what TYPE would now give.
 	Op, Type string
-	// Version grows with each of the key's changes. It may begin again after ErrGap.
+	// Version grows with each of the key's changes.
 	Version int64
 	Time    time.Time
 	// Value is a string's. Fields has it too, and a collection's members: see docs/feeds.md.

@@ -185,30 +185,13 @@ func (a Admin) create(words [][]byte) error {
 		return err
 	}
 	f := g.Named(wanted.Name)
-	if err = a.open(f); err == nil {
+	if _, err = a.inStreams(call.Write, event.Open, f); err == nil {
 		return halfDone(a.publish(&g))
 	} else if !hasCode(err, command.LoadExistsCode) {
 		return halfDone(err)
 	}
 	_, undoing := a.drop([]byte(f.Name), event.Encode(f))
 	return cmp.Or(halfDone(undoing), err)
-}
-
-// open begins with the first stream if the feed has a snapshot. Only that is sure to know of an earlier feed, which may have had fewer.
-func (a Admin) open(f *event.Feed) error {
-	var reused []byte
-	var calls []*call.Call
-	for number := range f.Streams {
-		if calls = append(calls, streamCall(call.Write, event.Open, f, number, reused)); number == 0 && f.Snapshot {
-			results, err := a.all(calls)
-			if err != nil {
-				return err
-			}
-			reused, calls = results[0], nil
-		}
-	}
-	_, err := a.all(calls)
-	return err
 }
 
 // drop takes the words of event.Retire.

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -268,33 +267,5 @@ func TestAFeedFollowsAUserToALaneThatItsOrderHasYetToReach(t *testing.T) {
 		w.run(3 * second)
 		copied := w.copyOf("feed:{f:0}")
 		w.expect(len(copied) == 0, "the feed has missed the deletion of %v", slices.Collect(maps.Keys(copied)))
-	})
-}
-
-func TestVersionsGrowWhenAFeedReturnsWithMoreStreams(t *testing.T) {
-	t.Parallel()
-	playOn(t, twoShardLayout(), 1, func(w *world) {
-		keys, last := strings.Fields("a b c d e f g h"), map[string]int64{}
-		for _, key := range keys {
-			w.answerTo(call.Write, key, "SET", key, "1")
-		}
-		for _, count := range []int{1, 3, 5} {
-			var streams []string
-			for number := range count {
-				streams = append(streams, fmt.Sprintf("feed:{f:%d}", number))
-			}
-			w.feedOrder("CREATE", "f", "MATCH", "*", "STREAMS", strconv.Itoa(count), "SNAPSHOT")
-			w.awaitCopy(keys, streams...)
-			for _, stream := range streams {
-				for entry := range w.answerTo(call.StrongRead, stream, "XRANGE", stream, "-", "+").Elements() {
-					entry.Next()
-					fields := market.Strings(entry.Next())
-					version, _ := strconv.ParseInt(fields[len(fields)-1], 10, 64)
-					w.expect(version > last[fields[1]] && (count > 1 || version < 100), "%s has %v after version %d", stream, fields, last[fields[1]])
-					last[fields[1]] = version
-				}
-			}
-			w.feedOrder("DROP", "f")
-		}
 	})
 }

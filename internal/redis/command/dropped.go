@@ -26,11 +26,6 @@ func (s *stream) closeFor(id event.FeedID) {
 	s.r.noteDropped(note, lost)
 }
 
-func (r *Runner) hadFeed() bool {
-	_, noted := r.load(store.Members, r.ownKey(catalogPrefix))
-	return noted
-}
-
 func (r *Runner) dropped() *event.Dropped {
 	note := new(event.Dropped)
 	r.loadOwn(catalogPrefix, note)

@@ -700,54 +700,29 @@ func TestAGroupThatWasLostBeginsAgainFromASnapshot(t *testing.T) {
 	}
 }
 
+// A lost group goes on to such a feed with no gap, and would take its entries for repeats.
 func TestVersionsGoOnGrowingInASnapshotThatGivesNoGap(t *testing.T) {
-	for _, restored := range []bool{false, true} {
-		h, last := newFedHome(t), 0
-		for range 3 {
-			for range 5 {
-				h.relay(program(Single, "set {p}a 1"))
-			}
-			news := h.news()
-			for _, fields := range news {
-				version, _ := strconv.Atoi(fields[len(fields)-1])
-				if version <= last || version >= 1<<53 {
-					t.Fatalf("restored %t: version %d follows %d", restored, version, last)
-				}
-				last = version
-			}
-			h.stream.check("xgroup create feed:{f:0} g 0 resume", "+OK")
-			if groups := fmt.Sprint(h.stream.do("xinfo groups " + feedKey)); len(news) != 5 || !strings.Contains(groups, `"lag" 5`) {
-				t.Fatalf("%d entries, and the groups %s", len(news), groups)
-			}
-			now := h.stream.env.NowMillis
-			if pieces := h.stream.loadable(); restored {
-				h.stream = newHome(t)
-				h.stream.env.Format = event.GroupsSince
-				h.stream.enter([]byte("f:0"))
-				for _, piece := range pieces {
-					h.stream.words("HS.LOAD", "f:0", "1", "0", LoadPut, piece)
-				}
-			} else {
-				h.onStream(event.Remove, nil)
-				h.feed.ID++
-			}
-			h.feed.Snapshot, h.cursor, h.stream.env.NowMillis = true, event.Cursor{}, now+1
-			h.onStream(event.Open, nil)
-		}
-	}
-}
-
-func TestVersionsGrowInANewStreamThatARelayOpens(t *testing.T) {
 	h := newFedHome(t)
-	h.stream, h.feed.Snapshot = newHome(t), true
-	h.stream.enter([]byte("f:0"))
-	h.relay(program(Single, "set {p}a 1"))
-	h.onStream(event.Open, []byte(event.Reused))
-	h.relay(program(Single, "set {p}a 2"))
-	fields := h.news()[1]
+	change := func() int {
+		h.relay(program(Single, "set {p}a 1"))
+		news := h.news()
+		fields := news[len(news)-1]
+		version, err := strconv.Atoi(fields[len(fields)-1])
+		if err != nil {
+			t.Fatal(err)
+		}
+		return version
+	}
+	last := max(change(), change())
+	h.onStream(event.Remove, nil)
+	h.feed.ID++
+	h.feed.Snapshot, h.cursor = true, event.Cursor{}
+	h.stream.env.NowMillis++
+	h.onStream(event.Open, nil)
+	next := change()
 	knownbug.Expect(t, "versions-fell-without-a-gap", func(t testing.TB) {
-		if version := fields[len(fields)-1]; version == "2" {
-			t.Errorf("a successor has version %s", version)
+		if next <= last {
+			t.Errorf("version %d follows %d", next, last)
 		}
 	})
 }

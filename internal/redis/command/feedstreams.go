@@ -43,8 +43,6 @@ const (
 	graceMillis = 60 * 1000
 	// firstFeedSequence is that of a feed's first ID in each millisecond. After a restore to before its creation, nothing else shows that an ID was its.
 	firstFeedSequence = 1_000_000_000
-	// versionsPerMilli is more than a stream can take, and leaves a version exact in a float64.
-	versionsPerMilli = 1000
 )
 
 var erasureRows = section{erasureTag}
@@ -136,13 +134,11 @@ func (r *Runner) runOnFeed(op event.Op, key, feed, batch []byte) (result []byte,
 	dropped := s.feed > f.ID || s.feed < f.ID && event.FeedID(r.dropped().Version) >= f.ID
 	unopened := s.feed < f.ID && !dropped
 	if unopened && op != event.Remove && op != event.Untended {
-		err = s.openFor(&f, op == event.Open && string(batch) == event.Reused)
+		err = s.openFor(&f)
 	}
 	switch {
 	case dropped && op == event.Open:
 		err = replyError(LoadExistsCode + " the feed has been dropped meanwhile; create it again")
-	case op == event.Open && err == nil && r.hadFeed():
-		result = []byte(event.Reused)
 	case unopened && op == event.Interrupt: // if a client has taken the key, there is no reader to tell
 		err = nil
 	case dropped || err != nil || op == event.Open:
@@ -179,10 +175,7 @@ func (r *Runner) runOnFeed(op event.Op, key, feed, batch []byte) (result []byte,
 
 // openFor keeps the groups of a stream that has never had an entry, as consumers may have started first, with MKSTREAM.
 // A reader that comes with an ID of some earlier feed gets an error.
-// A group goes on to a snapshot without one, so its versions must be above those of any earlier feed of that name.
-// They begin at the date, as a restore has no trace of the last, and a key may have been in another stream.
-func (s *stream) openFor(f *event.Feed, reused bool) error {
-	reused = reused || s.fed || s.r.hadFeed()
+func (s *stream) openFor(f *event.Feed) error {
 	if !s.exists || s.fed {
 		s.become(streamKind)
 		s.streamSummary = streamSummary{}
@@ -190,9 +183,6 @@ func (s *stream) openFor(f *event.Feed, reused bool) error {
 		return replyError(LoadExistsCode + " the key '" + quote(s.key) + "' exists, and the feed needs it")
 	}
 	s.fed, s.deadline, s.feedSummary = true, 0, feedSummary{feed: f.ID, founding: s.r.env.Founding, lost: s.takeID()}
-	if f.Snapshot && reused {
-		s.added = s.r.latest() * versionsPerMilli
-	}
 	if note := s.r.dropped(); note.MayHaveGroups() {
 		if note.Millis, note.Sequence = 0, 0; f.Snapshot {
 			note.Millis, note.Sequence = s.lost.millis, s.lost.sequence
@@ -339,7 +329,8 @@ func (s *stream) lacksFeedOf(id streamID) bool {
 	if !s.lastID.zero() || id.zero() || !bytes.HasPrefix(s.key, []byte(event.KeyPrefix)) {
 		return false
 	}
-	return s.r.hadFeed() || id.sequence/firstFeedSequence == 1
+	_, dropped := s.r.load(store.Members, s.r.ownKey(catalogPrefix))
+	return dropped || id.sequence/firstFeedSequence == 1
 }
 
 // errGap returns the error, if any, for a reader that has had the entries up to an ID.

@@ -160,6 +160,3 @@ const (
 
 // Unopened is the reply of Untended for a stream that has yet to be opened.
 const Unopened = "unopened"
-
-// Reused is the reply of Open for a stream that an earlier feed had. Open takes it as a further word, for one that is new to such a feed's successor.
-const Reused = "reused"
