@@ -16,3 +16,7 @@
 **Cost.** The client lists replicas, so a command with `target_nodes=ALL_NODES` covers the keys more than once. By our memory of the library, older releases of it ignore the replicas of a second claim. We have run only 7.4.
 
 **Tests.** `TestAClosedNodeGreetsRedisPyOnlyAtThePortThatItsMapHasToSpare`, `TestRedisPyHasOneNodeAndIsNeverRedirected`, `TestRedisPyKnowsOtherNodesThoughOneHasAllSlots`, `TestRedisPyOutlivesAllItsNodes`, and in `clients/` the scripts `one_shard_strands_an_idle_redis_py.py`, `stop_strands_redis_py_that_knows_one_node.py`, `stop_strands_a_busy_threaded_redis_py.py` and `stop_strands_a_hosts_other_workers.py`.
+
+## What is left
+
+A fifth model found a cost of naming the other nodes. asyncio's client keeps the order of those seeds that are still in its map, so with one shard it now asks its first seed and not its own node. If that follower is paused when the client's connection breaks, every request hangs. If it is cut off, the client takes its map and is refused. We kept the fix, as this takes two events where the old bug took one. A follower that gave no map while it is cut off should cure the second case. `clients/one_shard_sends_asyncio_to_a_sick_follower.py` is expected to fail.

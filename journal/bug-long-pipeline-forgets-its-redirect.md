@@ -11,10 +11,12 @@
 - After that, the connection gets `MOVED` for that slot whenever it is settled elsewhere, as on Valkey. No timer or count ends this.
 - For clients that do not await their requests, 64 later redirects no longer displace one whose request keeps its place.
 
+Another model showed that the second rule sent a busy rueidis client to a stopped node for as long as its load lasted. A target now ends when its node has been down for 15 s. An earlier end would let go-redis's retry land behind later writes.
+
 **Turned down.** Keeping the first answer until the connection is idle: rueidis shares one among all its callers, so it may never be. Once the lead had returned, two nodes would send a request back and forth for ever.
 
-**Costs.** A long pipeline with a stale map takes the hop until its end, or until its client next fetches the map. A connection that has been redirected keeps 2 KiB, and as much for each node that its current pipeline was sent to. If a lead returns while overlapping loads never let a connection's input run out, that slot's requests go back and forth until it does.
+**Costs.** A long pipeline with a stale map takes the hop until its end, or until its client next fetches the map. A connection that has been redirected keeps 2 KiB, and as much for each node that its current pipeline was sent to. If a lead returns while overlapping loads never let a connection's input run out, that slot's requests go back and forth until it does. If the target stops then, they fail for 15 s.
 
-**What is left.** Nothing on the wire marks the end of a pipeline. A sender that halts exactly between two requests looks like one that has finished. Its order is kept unless the redirected slot's lead also changes again before that pipeline ends. Valkey Cluster has that hazard without any halt.
+**What is left.** Nothing on the wire marks the end of a pipeline. A sender that halts exactly between two requests looks like one that has finished. Its order is kept unless the redirected slot's lead also changes again before that pipeline ends. It is also lost in a pipeline that goes on for 15 s after its target has died. Valkey Cluster has that hazard without any halt.
 
-**Tests.** `TestAPipelineOfAnyDurationKeepsItsRedirect`, `TestAPipelineKeepsItsRedirectWhereverTheLeadGoes`, `TestNoRequestIsRedirectedWhileItsPipelineIsArriving`, `TestManyRedirectsLetNoRequestPassAnEarlierOne` and `clients/long_pipeline_forgets_its_redirect.py`. `TestABusyConnectionIsNotRedirectedForEver` guards the other side.
+**Tests.** `TestAPipelineOfAnyDurationKeepsItsRedirect`, `TestAPipelineKeepsItsRedirectWhereverTheLeadGoes`, `TestNoRequestIsRedirectedWhileItsPipelineIsArriving`, `TestManyRedirectsLetNoRequestPassAnEarlierOne` and `clients/long_pipeline_forgets_its_redirect.py`. `TestABusyConnectionIsNotRedirectedForEver`, `TestAnEndlessPipelineIsNotSentToANodeThatHasGone` and `clients/busy_rueidis_is_sent_to_a_stopped_node.py` guard the other side.

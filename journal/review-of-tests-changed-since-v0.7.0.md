@@ -112,6 +112,9 @@ Models that had written none of these changes read them. Tests that only gained 
 | The tests that search a history bucket | They decrypt the objects, and fail on one that they cannot. | As strict. |
 | `queuesOnly` | It ignores a report's digest, which now has a random epoch. | All else is still compared. |
 | `events/feed_goes_silent_after_an_order.py` | It waits 40 s, from 30. | No promise bounds that. |
+| `TestDeviceHasBadSectors` | It waits for the node to log each value before it kills it. | The old test [assumed what is not promised](flaky-tests.md#a-log-without-the-spoiled-value). Its checks are the same. |
+| The two tests of a closed node's greetings | One test replaces them. | The rules that they pinned are deleted. |
+| `restore/restored_folders_keep_an_erased_users_sent_values.py` | It waits 700 s, where its finder waited 180. | Looser, and rightly: a correct run took 221 s, and the promise is a day. |
 
 `TestAnImportCountsAsASend` replaces a test that pinned a bug, and no longer asserts by itself that an import lowers no counter.
 

@@ -56,6 +56,11 @@ func (p *Pipeline) Target(slot topology.Slot) string {
 	return ""
 }
 
+// Forget ends a target, for all its slots.
+func (p *Pipeline) Forget(addr string) {
+	p.targets = slices.DeleteFunc(p.targets, func(t target) bool { return t.addr == addr })
+}
+
 // HasTargets reports whether any slot has one.
 func (p *Pipeline) HasTargets() bool { return len(p.targets) > 0 }
 

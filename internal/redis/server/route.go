@@ -209,7 +209,7 @@ func (c *conn) routeSlot(slot topology.Slot, name []byte, spec *command.Spec, ar
 	if c.setRouteDeadline(); !c.isPrimary(slot) {
 		c.routing.strays++
 	}
-	if addr := c.routing.pipeline.Target(slot); addr != "" {
+	if addr := c.liveTarget(slot); addr != "" {
 		return c.moved(slot, addr)
 	}
 	if err := c.followRedirect(slot); err != nil {
@@ -344,6 +344,17 @@ func (c *conn) redirectTo(slot topology.Slot, to topology.Endpoint) error {
 	})
 	r.moves, r.strictUntil = append(r.moves, move{slot: slot, reply: reply, at: c.now}), until
 	return reply
+}
+
+// liveTarget returns where the pipeline's requests for a slot must go. A node that has long been down no longer counts,
+// as a connection that many callers share may never come to the end of a pipeline.
+func (c *conn) liveTarget(slot topology.Slot) string {
+	addr := c.routing.pipeline.Target(slot)
+	if addr == "" || slices.ContainsFunc(c.server.options.Backend.Layout().Running, func(e topology.Endpoint) bool { return e.Addr == addr }) {
+		return addr
+	}
+	c.routing.pipeline.Forget(addr)
+	return ""
 }
 
 func (c *conn) moved(slot topology.Slot, addr string) redirection {

@@ -136,3 +136,15 @@ func TestManyRedirectsLetNoRequestPassAnEarlierOne(t *testing.T) {
 	r.Advance(topology.Redirect{ID: r.awaitHeld(t), State: topology.Answered})
 	p.expect("1")
 }
+
+func TestAnEndlessPipelineIsNotSentToANodeThatHasGone(t *testing.T) {
+	r := startRoutedRig(t, func(l *limits) { l.passingTime = 0 })
+	p := pipeliner{peer: r.dialNamed("shop")}
+	p.sendPiece("MULTI -> OK\nINCR c -> " + movedC + "\nEXEC -> -EXECABORT…")
+	r.backend.turn(1, 3, 3, topology.Settled)
+	p.sendPiece("INCR c -> " + movedC)
+	layout := *r.backend.Layout()
+	layout.Serial, layout.Running = layout.Serial+1, []topology.Endpoint{portOf(1, 10), portOf(3, 10)}
+	r.backend.layout.Store(&layout)
+	p.sendPiece("INCR c -> 1")
+}

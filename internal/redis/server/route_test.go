@@ -21,7 +21,7 @@ func (b *fakeBackend) setLayout(direct bool, leaders func(topology.Shard) topolo
 		layout.Shards = append(layout.Shards, topology.ShardLayout{Leader: portOf(id, 0), Primary: portOf(id, 10), Phase: topology.Settled})
 	}
 	for id := range topology.NodeID(3) {
-		layout.AnyKeyPorts = append(layout.AnyKeyPorts, portOf(id+1, 0))
+		layout.AnyKeyPorts, layout.Running = append(layout.AnyKeyPorts, portOf(id+1, 0)), append(layout.Running, portOf(id+1, 10))
 	}
 	b.layout.Store(layout)
 }
