@@ -72,5 +72,6 @@ Models left these while testing or fixing. None has a script yet. "Seen" means t
 - Seen: after cluster ports were turned on, an asyncio client that was not restarted kept a usual port as a primary, and counted keys twice.
 - Seen: over six clean stops, ioredis's cluster client got 1,357 `TRYAGAIN`s for blocking pops, and each stop took 12 s where 2 is usual.
 - Seen: Lua passes `0.00001234` to a command where Valkey passes `1.234e-5`, and `next(math)` is empty.
+- Seen: Lua's `string.format` differs from Valkey's for infinities, huge numbers and `-0.0`.
 - An `HS.ERASE` that is sent may fail the same sender's following sends with `ERASED`.
 - `XREAD BLOCK` with `+` on an empty stream may give only the last of several new entries, as it would if it had come after them.
