@@ -67,7 +67,8 @@ Models left these while testing or fixing. None has a script yet. "Seen" means t
 - If a shard's order came before `finish-upgrade`, and a stream's shard later goes back to a snapshot from before it, the stream may pass over that shard's changes.
 - A tombstone from a fast clock that is told again after a gap may hide later writes from a feed. One stuck stream ends a replacement's wait for healthy feeds too.
 - While a courier's scans fail, `sends_waiting` leaves out the sends that it cannot read.
-- If a lead returns while a rueidis connection's input never runs out, that slot's requests may bounce between two nodes until it does.
+- A `WATCH` of go-redis or rueidis can get a pipeline's `MOVED`, which does not block its `EXEC`. If the lead then returns, a caller that ignored the error may run unguarded.
+- With one shard, maps flip between healthy nodes during an election, which may split redis-py's pipelines.
 - A keyless `EVAL_RO` that is refused gives rueidis `TRYAGAIN`, so it may be sent again out of order.
 - Seen: after cluster ports were turned on, an asyncio client that was not restarted kept a usual port as a primary, and counted keys twice.
 - Seen: over six clean stops, ioredis's cluster client got 1,357 `TRYAGAIN`s for blocking pops, and each stop took 12 s where 2 is usual.
