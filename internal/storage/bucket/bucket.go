@@ -58,6 +58,7 @@ func Open(address string) (Bucket, error) {
 	w := watched{inner: b, address: address}
 	if folder, ok := b.(Folder); ok {
 		w.mount = &mount{folder: folder.path("")}
+		go func() { _ = w.mount.check() }() // The first call may come after the share has gone. One that hangs must not hold up a start.
 	}
 	return w, nil
 }
