@@ -8,7 +8,7 @@
 
 **The fix.** A restore of chosen users leaves another cluster's tombstone and marker behind, as an import does.
 
-That alone would have let an erased user come back. The copied tombstone had made every later erasure here get a later date. Without it, one from a fast clock would pass for the later of the two. So the two dates are no longer compared: a user who has been erased here is left out, unless the backup has that very erasure, as after a whole restore.
+That alone would have let an erased user come back. The copied tombstone had made every later erasure here get a later date. Without it, one from a fast clock would pass for the later of the two. So the two dates are no longer compared: a user who has been erased here is left out, unless the backup [lists that very erasure](bug-second-erasure-keeps-a-user-from-a-catch-up.md), as after a whole restore.
 
 | Considered | Why not |
 |---|---|

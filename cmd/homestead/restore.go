@@ -121,6 +121,10 @@ func reportRestore(cmd *cobra.Command, r restore.Result) error {
 			"and the other sides of those would stand: "+
 			"if those touch no chosen key, or you will settle them yourself, add --break-sends", r.WithSends, r.SendsExample))
 	}
+	if r.OtherErasure > 0 {
+		err = errors.Join(err, fmt.Errorf("left %d partitions alone, such as %.64q, as they have an erasure in this cluster that the backup does not list, "+
+			"and two clusters' clocks cannot tell whether it came before that moment; if you know that it did, `homestead export --from` has their keys", r.OtherErasure, r.OtherErasureExample))
+	}
 	if r.Large > 0 {
 		err = errors.Join(err, fmt.Errorf("left %d partitions alone, such as %.64q, as they take several writes, and clients could read them half restored: "+
 			"run `homestead finish-upgrade` first, or narrow the choice with --match", r.Large, r.LargeExample))

@@ -180,7 +180,36 @@ func TestAnotherClustersErasureNeitherCountsHereNorOutdatesOurs(t *testing.T) {
 
 	w.surely(usWest, "HS.ERASE", "{ann}")
 	w.surely(usWest, "HS.ERASE", "{bob}")
-	w.expectTool(true, "Left out 2 that have been erased", wishes...)
+	w.surely(usWest, "HS.LOAD", "ann", 0, math.MaxInt64, "put", command.Tombstone([]byte("ann"), time.Now().Add(time.Hour).UnixMilli())) // so that hers is surely the later
+	w.expectTool(false, "Left out 1 that have been erased", wishes...)
+	w.expectTool(false, `left 1 partitions alone, such as "bob", as they have an erasure`, wishes...)
+}
+
+func TestACatchUpRestoresAUserWhoWasErasedAgainInTheOtherCluster(t *testing.T) {
+	options := dev.Options{Shards: 1, Workload: twoNearRegions()}
+	old, w := startWith(t, options), open(t, devtest.Start(t, options).ManifestPath())
+	url := "file://" + filepath.Join(t.TempDir(), "backups")
+	comeBack := func(key string) {
+		for _, user := range []string{"{ann}", "{bob}"} {
+			old.surely(usWest, "HS.ERASE", user)
+			old.surely(usWest, "SET", key+user, "tulips")
+		}
+		old.expectTool(true, "has every write", "backup", "create", "--to", url, "--addr", old.addrIn(usWest))
+	}
+	comeBack("address:")
+	w.expectTool(true, "Restored 2 keys", "restore", "--from", url, "--addr", w.addrIn(usWest))
+	w.surely(usWest, "HS.ERASE", "{bob}")
+	old.surely(usWest, "HS.LOAD", "bob", 0, math.MaxInt64, "put", command.Tombstone([]byte("bob"), time.Now().Add(time.Hour).UnixMilli())) // as by a fast clock
+	comeBack("cart:")
+	comeBack("order:")
+	catchUp := []string{"restore", "--from", url, "--addr", w.addrIn(usWest), "--other-cluster", "--break-sends", "--replace"}
+	w.expectTool(true, "Restored 1 key", append(catchUp, "--partition", "ann")...)
+	w.expectTool(false, `such as "bob", as they have an erasure`, append(catchUp, "--partition", "bob")...)
+	for user, want := range map[string]string{"{ann}": "[[tulips <nil>]]", "{bob}": "[[<nil> <nil>]]"} {
+		if got := w.strongly(usWest, user, []any{"MGET", "order:" + user, "address:" + user}); got != want {
+			t.Errorf("the keys of %s read %s", user, got)
+		}
+	}
 }
 
 func TestRestoringOneUserKeepsTheTotalOfTheirSends(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/base/wire"
@@ -51,9 +52,29 @@ type erasure struct {
 	tombstone store.Write
 }
 
-// erasures returns all that a shard is known to have had, by partition. Any generation may
-// have the last, as a second writer can go on with an old one.
+// erasures returns the last that each of a shard's partitions is known to have had.
 func (m *Moment) erasures(ctx context.Context, shard topology.Shard) (map[string]erasure, error) {
+	lists, err := m.tombstonesOf(ctx, shard)
+	return lastErasures(lists...), err
+}
+
+// ErasureDates returns each partition's, in order. It lacks those that were followed by another before they were backed up, or that have been pruned.
+func (m *Moment) ErasureDates(ctx context.Context, shard topology.Shard) (atMillis map[string][]int64, _ error) {
+	lists, err := m.tombstonesOf(ctx, shard)
+	atMillis = map[string][]int64{}
+	for w := range store.Writes(slices.Concat(lists...)) {
+		name, at, _ := erasureIn(w)
+		atMillis[string(name)] = append(atMillis[string(name)], at)
+	}
+	for _, dates := range atMillis {
+		slices.Sort(dates)
+	}
+	return atMillis, err
+}
+
+// tombstonesOf returns all that a shard is known to have had. Any generation may
+// have a partition's last, as a second writer can go on with an old one.
+func (m *Moment) tombstonesOf(ctx context.Context, shard topology.Shard) ([]tombstones, error) {
 	generations, err := m.skimmed(ctx, shard)
 	if err != nil {
 		return nil, err
@@ -70,7 +91,7 @@ func (m *Moment) erasures(ctx context.Context, shard topology.Shard) (map[string
 	}); err != nil {
 		return nil, err
 	}
-	return lastErasures(lists...), nil
+	return lists, nil
 }
 
 func lastErasures(lists ...tombstones) map[string]erasure {

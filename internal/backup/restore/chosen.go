@@ -8,6 +8,7 @@ import (
 	"fmt"
 	mathrand "math/rand/v2"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/redis/go-redis/v9"
@@ -33,6 +34,8 @@ var (
 	errTooSlow = errors.New("the cluster does not take so large a write")
 	errNoFence = errors.New("the user takes several writes, and the cluster's format cannot keep clients away meanwhile")
 	errNoMatch = errors.New("no key of the backup matches at that moment; nothing was restored")
+
+	errOtherErasure = errors.New("the user has an erasure that the backup does not list")
 )
 
 func (j *job) restoreChosen(ctx context.Context, a *archive.Archive) error {
@@ -52,6 +55,13 @@ func (j *job) restoreChosen(ctx context.Context, a *archive.Archive) error {
 		return err
 	}
 	err := j.pass(ctx, "restoring", shards, func(ctx context.Context, shard topology.Shard) error {
+		var erasures map[string][]int64
+		if j.foreign {
+			var err error
+			if erasures, err = j.moment.ErasureDates(ctx, shard); err != nil {
+				return err
+			}
+		}
 		s := j.newSender(ctx)
 		err := j.moment.Each(ctx, shard, func(p *archive.Partition) error {
 			if j.leavesOutNote(p) {
@@ -65,8 +75,8 @@ func (j *job) restoreChosen(ctx context.Context, a *archive.Archive) error {
 					return j.settle(u, errOtherSends)
 				}
 				region, _ := j.homeOf(p)
-				if err := s.leaveErasureBehind(j.serverFor(region), u); err != nil {
-					return err
+				if err := s.leaveErasureBehind(j.serverFor(region), u, erasures[string(u.name)]); err != nil {
+					return j.settle(u, err)
 				}
 				return s.replace(j.serverFor(region), u)
 			} else if p.Erased {
@@ -76,7 +86,7 @@ func (j *job) restoreChosen(ctx context.Context, a *archive.Archive) error {
 		})
 		return cmp.Or(err, s.flush())
 	})
-	if r := &j.result; err == nil && r.Users+r.Erased+r.Exist+r.WithSends+r.Large+r.Partial+r.Lost == 0 && !r.HadNote {
+	if r := &j.result; err == nil && r.Users+r.Erased+r.Exist+r.WithSends+r.Large+r.OtherErasure+r.Partial+r.Lost == 0 && !r.HadNote {
 		return errNoMatch
 	}
 	return err
@@ -84,19 +94,37 @@ func (j *job) restoreChosen(ctx context.Context, a *archive.Archive) error {
 
 // leaveErasureBehind is for a user who was erased in another cluster, and came back. Here that erasure would
 // void their replies, and hide them from this cluster's own backups. Nor can its date be compared
-// with that of one here, so any erasure but the same, which a whole restore has brought, counts as later.
-func (s *sender) leaveErasureBehind(to *load.Server, u *user) error {
+// with that of one here. So an erasure here counts as earlier only if it has one of the backup's dates, as after a whole restore.
+func (s *sender) leaveErasureBehind(to *load.Server, u *user, dates []int64) error {
 	if !s.foreign || u.ErasedAt == 0 {
 		return nil
 	}
-	err := do(s.ctx, to, s.erasedUser(u.name, u.ErasedAt).step(0, command.LoadPut, nil)...).Err()
-	if redis.HasErrorPrefix(err, command.LoadErasedCode) { // by the same, or by one that fails the user's own steps
-		return nil
-	} else if err != nil {
-		return fmt.Errorf("restoring %.64q: %w", u.name, err)
+	var failed error
+	erasedFrom := func(atMillis int64) bool {
+		err := do(s.ctx, to, s.erasedUser(u.name, atMillis).step(0, command.LoadPut, nil)...).Err()
+		erased := redis.HasErrorPrefix(err, command.LoadErasedCode)
+		if err != nil && !erased {
+			failed = fmt.Errorf("restoring %.64q: %w", u.name, err)
+		}
+		return erased
+	}
+	var here int64 // the date of the tombstone in this cluster
+	if erasedFrom(1) {
+		if erasedFrom(u.ErasedAt) { // by the same, or by one that fails the user's own steps
+			return nil
+		}
+		if n := sort.Search(len(dates), func(i int) bool { return dates[i] >= u.ErasedAt || !erasedFrom(dates[i]) }); n > 0 {
+			here = dates[n-1]
+		}
+		if erasedFrom(here + 1) {
+			return cmp.Or(failed, errOtherErasure)
+		}
+	}
+	if failed != nil {
+		return failed
 	}
 	ids := movedIDs(u.Writes[:u.Unkeyed], u.name, s.nowMillis)
-	u.Writes, u.Unkeyed, u.ErasedAt = append(ids, u.Writes[u.Unkeyed:]...), len(ids), 0
+	u.Writes, u.Unkeyed, u.ErasedAt = append(ids, u.Writes[u.Unkeyed:]...), len(ids), here
 	return nil
 }
 
@@ -329,6 +357,8 @@ func (j *job) settle(u *user, err error) (fatal error) {
 			r.Exist, r.Example = r.Exist+1, u.name
 		case redis.HasErrorPrefix(err, command.LoadSendsCode):
 			r.WithSends, r.SendsExample = r.WithSends+1, u.name
+		case errors.Is(err, errOtherErasure):
+			r.OtherErasure, r.OtherErasureExample = r.OtherErasure+1, u.name
 		case errors.Is(err, errNoFence):
 			r.Large, r.LargeExample = r.Large+1, u.name
 		default:

@@ -60,6 +60,9 @@ type Result struct {
 	// WithSends counts the users, such as SendsExample, who were left alone as they have made or received sends since the moment.
 	WithSends    int64
 	SendsExample []byte
+	// OtherErasure counts the users, such as OtherErasureExample, who were left alone as they may have been erased since the moment.
+	OtherErasure        int64
+	OtherErasureExample []byte
 	// Large users, such as LargeExample, were left alone as they take several writes, and the cluster's format has no fences.
 	Large        int64
 	LargeExample []byte
