@@ -11,3 +11,7 @@
 **Cost.** Nothing is deleted while that `stat` fails. A node that cannot read `bucket-claim` after a reboot lists its own last claim in `given-up-objects`, for its operator to delete.
 
 **Tests.** `TestASweepDeletesNothingWhileItCannotLookIntoAFolder` and `TestAFolderWhoseStampsCannotBeReadDoesNotPassForANewOne` fail without the fix.
+
+## The owner
+
+Another model then showed the same mistake on real processes. The nodes of a hand-made copy restarted, their read of `bucket-owner` failed, and they deleted 15 of the original's 20 objects. No owner is what a folder has that was never copied. A node now draws a new one if that file is unreadable or cut short, as it does on a copy. `TestAFolderWhoseOwnerCannotBeReadDoesNotPassForTheOriginal` and `storage/unreadable_owner_lets_a_copy_delete_history.py` show it.

@@ -19,7 +19,7 @@ Models left these while testing or fixing. None has a script yet. "Seen" means t
 - Seen once: when `note-stamp` could not be saved on a full data disk, status also blamed the cache.
 - Not tried: shards of several GB, `WATCH` and blocked reads across an order, and clones whose note and data were imaged at different moments.
 - Seen once each: Pebble panicked on a failed sync. Passing `EIO` on every node of two regions left them waiting for an operator, though no disk had lost anything.
-- A note that v0.7.0 wrote last has no checksum until this release first starts. A `bucket-owner` that is unreadable, missing or empty is taken for that of a folder that has never been copied, and an empty `bucket-claim` for a new folder's.
+- A note that v0.7.0 wrote last has no checksum until this release first starts. A `bucket-owner` that is missing, or could not be saved, is taken for that of a folder that has never been copied, and an empty `bucket-claim` for a new folder's.
 - Seen: an `EIO` in a checkpoint stopped a node, and was not mended as damage. After `restore-folders`, an erasure's purges took 71 to 221 s on busy cores, and why there are two is not settled.
 
 ## Regions and upgrades

@@ -35,11 +35,17 @@ const (
 )
 
 // bucketOwner returns the folder's. It draws a new one if the node has started on what may be a copy.
-func (n *node) bucketOwner() (owner offload.Owner) {
-	saved, save := n.keptFile(ownerFile)
+func (n *node) bucketOwner() offload.Owner {
 	copied := true
 	n.onHost(func() { copied = n.startedOnCopy() })
-	if copy(owner[:], saved); copied {
+	return n.takeOwner(copied)
+}
+
+// takeOwner also draws one if the saved one cannot be read, as a folder without any passes for the original.
+func (n *node) takeOwner(copied bool) (owner offload.Owner) {
+	saved, save := n.keptFile(ownerFile)
+	_, err := os.Stat(filepath.Join(n.config.Dir, ownerFile))
+	if whole := copy(owner[:], saved) == len(owner); copied || !whole && !errors.Is(err, fs.ErrNotExist) {
 		_, _ = rand.Read(owner[:]) // never fails
 		save(owner[:])
 	}

@@ -120,3 +120,14 @@ func TestNotesOfEarlierReleasesCountUnlessALineIsDamaged(t *testing.T) {
 		t.Errorf("v0.6.0's note has become %+v", table.roster.entries)
 	}
 }
+
+// A note is named after the boot that makes it. Its successor lacks its entries, and so must not vouch for the same folders.
+func TestANoteThatIsReplacedInItsFirstBootGetsAnotherID(t *testing.T) {
+	m := newMachine(t)
+	note := m.serve(2, 9)
+	note[len(note)-recordBytes] ^= 1
+	m.must(os.WriteFile(m.note, note, 0o600))
+	if id := m.run(1); id == 1 || m.run(1) != id {
+		t.Errorf("a damaged note's successor has the id %x, or does not keep it", id)
+	}
+}

@@ -47,7 +47,7 @@ type rosterFile struct {
 }
 
 // OpenRoster returns that of the node with some identity, for whatever is mounted as some folder. It is in the user's
-// cache. If there is none yet, or it is damaged, it gets the given id.
+// cache. If there is none yet, it gets the given id, and if it is damaged a new one.
 //
 // With an error it returns one that is saved as soon as it can be. Folders must still take shifts, or an earlier roster would count against them.
 func OpenRoster(folder, identity string, id uint64, failed func(error)) (*Roster, error) {
@@ -64,6 +64,9 @@ func OpenRoster(folder, identity string, id uint64, failed func(error)) (*Roster
 		f.stamp = f.stamp.takenBy(folder)
 	} else {
 		own, _ := readStamp(folder)
+		if f.vouches.Load() { // the damaged one may have been given the same id, in this boot
+			own.mask = newInstance()
+		}
 		f.stamp = stamp{id: id ^ own.mask, mask: own.mask}
 	}
 	r.ID = f.stamp.id

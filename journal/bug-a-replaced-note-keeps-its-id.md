@@ -1,0 +1,11 @@
+# A note that was replaced in its first boot kept its id, so an old snapshot passed
+
+**Found by** a model, testing [the notes' checksums](bug-flipped-bit-in-a-note.md). A write's four holders lost power, and three came back without their folders. The fourth had started once on a snapshot, with a damaged note, and that start had ended early. After its reboot the shard served the old balance with no order, and kept it when the folders returned.
+
+**Cause.** A new note is named after the boot, so that one which can never be saved still lasts through restarts. In the boot that made the damaged one, its successor so got the same id, and lacked its entries.
+
+**Fix.** The successor of a damaged or unreadable note gets a random id.
+
+**What is left.** A note that is deleted in its first boot still gets its id again, as it cannot be told from one that was never saved. A random id whenever the new note can be saved should cure that. But machines whose caches have just become writable would then all count as moved, and we had no time to try it.
+
+**Tests.** `TestANoteThatIsReplacedInItsFirstBootGetsAnotherID` and `folders/replaced_note_keeps_its_id_in_its_first_boot.py`. With `--cleared`, that script is expected to fail.
