@@ -8,4 +8,4 @@
 
 **What is left.** A note that is deleted in its first boot still gets its id again, as it cannot be told from one that was never saved. A random id whenever the new note can be saved should cure that. But machines whose caches have just become writable would then all count as moved, and we had no time to try it.
 
-**Tests.** `TestANoteThatIsReplacedInItsFirstBootGetsAnotherID` and `folders/replaced_note_keeps_its_id_in_its_first_boot.py`. With `--cleared`, that script is expected to fail.
+**Tests.** `TestANoteThatIsReplacedInItsFirstBootGetsAnotherID` and `folders/flipped_bit_in_a_note_lets_a_snapshot_pass.py --first-boot`. With `--cleared`, that script is expected to fail.
