@@ -18,3 +18,5 @@ The script then still failed now and then, and so did its control. A write in fl
 | Count the path's mounts in `/proc/self/mountinfo` | It should work, but each call would read the whole table twice, unless that is cached. |
 
 **Tests.** `TestAFolderIsDownIfItIsUnmountedBeforeItsFirstCall`, `TestAShareBehindALinkIsDownWhileItIsUnmounted`, and `TestAShareOnTopOfAnotherMountIsDownWhileItIsUnmounted`, which is expected to fail. The last two need the right to mount.
+
+Another model found a cost of this fix. If the link is pointed at the share's new mount point and the old one is unmounted within seconds, nodes take the bucket for down until they restart. Their logs say so. `storage/repointed_link_keeps_a_bucket_down.py` is expected to fail.

@@ -43,6 +43,7 @@ Models left these while testing or fixing. None has a script yet. "Seen" means t
 - A whole restore into an emptied cluster brings tombstones, which may hide users from that cluster's earlier backups. An erasure that an order gives up may hide that user's later writes from every restore.
 - A node that starts without the share of its `file://` history bucket takes its objects for lost, and puts new ones on the disk beneath the mount point.
 - A claim's late PUT after a reboot may pass for a clone's. A replaced dead node may stay listed, so that its objects are never swept. A resumed `export --at end` checks sends against the new ends.
+- A restore from another cluster with `--replace` keeps the keys of users who were erased there and never came back.
 - `restore --other-cluster` reports a user as erased since the moment, and exits with 0, if the target's tombstone is later than the backup's last or the backup has none, even if it came before the moment.
 - Seen: a backup had a gap of 0.2 s in its moments after most volumes were unmounted, and another after a full restart during an outage of S3.
 - Seen once: `homestead_purges_due` was still 1 on two nodes 150 s after an outage of the bucket and a wipe.

@@ -123,11 +123,13 @@ func TestNotesOfEarlierReleasesCountUnlessALineIsDamaged(t *testing.T) {
 
 // A note is named after the boot that makes it. Its successor lacks its entries, and so must not vouch for the same folders.
 func TestANoteThatIsReplacedInItsFirstBootGetsAnotherID(t *testing.T) {
-	m := newMachine(t)
-	note := m.serve(2, 9)
-	note[len(note)-recordBytes] ^= 1
-	m.must(os.WriteFile(m.note, note, 0o600))
-	if id := m.run(1); id == 1 || m.run(1) != id {
-		t.Errorf("a damaged note's successor has the id %x, or does not keep it", id)
+	for _, kept := range []int{3 * recordBytes, 0} {
+		m := newMachine(t)
+		note := m.serve(2, 9)
+		note[len(note)-recordBytes] ^= 1
+		m.must(os.WriteFile(m.note, note[:kept], 0o600))
+		if id := m.run(1); id == 1 || m.run(1) != id {
+			t.Errorf("the successor of a damaged note of %d bytes has the id %x, or does not keep it", kept, id)
+		}
 	}
 }

@@ -64,7 +64,7 @@ func OpenRoster(folder, identity string, id uint64, failed func(error)) (*Roster
 		f.stamp = f.stamp.takenBy(folder)
 	} else {
 		own, _ := readStamp(folder)
-		if f.vouches.Load() { // the damaged one may have been given the same id, in this boot
+		if f.vouches.Load() || unread == nil { // the damaged or emptied one may have been given the same id, in this boot
 			own.mask = newInstance()
 		}
 		f.stamp = stamp{id: id ^ own.mask, mask: own.mask}

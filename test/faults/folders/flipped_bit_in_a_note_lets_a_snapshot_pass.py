@@ -2,7 +2,7 @@
 
 eu is paused and west-3 is down, so a write is on west-1, west-2 and in east. Those two regions lose power. The volumes of west-1 and of east are not mounted
 at the boot, and west-2 boots on a snapshot of its data disk. Its note is the latest, and is on another disk, but one bit of it has flipped.
-With --control no bit flips, and the shard waits. With --cleared the note is deleted instead.
+With --control no bit flips, and the shard waits. With --cleared the note is deleted instead, and with --emptied cut to nothing.
 With --first-boot, west-2 first starts on the snapshot in the boot that made its note, and loses power just after it has replaced that.
 With --port too, that start fails by itself, as its peer port is taken, so no timing is needed."""
 from lib.folders import *
@@ -51,6 +51,8 @@ with site(shards=1) as c:
     path = glob.glob(c.machine["west-2"] + "/cache/homestead/rosters/*")[0]
     if "--cleared" in sys.argv:
         os.remove(path)
+    elif "--emptied" in sys.argv:
+        os.truncate(path, 0)
     elif "--control" not in sys.argv:
         with open(path, "r+b") as note:
             saved = note.read()
