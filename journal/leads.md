@@ -9,7 +9,7 @@ Models left these while testing or fixing. None has a script yet. "Seen" means t
 - After an order that gives up data, an open connection is told at its next read, but not in a write's own reply.
 - A node that returns to its first machine, and is killed within 250 ms of learning so, may take itself for a clone.
 - The rebuild of a damaged leader from another region has no model, and waits while a third region is down.
-- Never reproduced: [a write that survives only on an absent member](bug-outranked-tail.md), and [a peer that has lost its `holders` file](twins.md).
+- Never reproduced: [a write that survives only on an absent member](bugs/replication/outranked-tail.md), and [a peer that has lost its `holders` file](decisions/twins.md).
 - A founding waits for a region that dies after helping the others to recover. `declare-lost` then does nothing, and the order does not name the region.
 - Seen in v0.7.0: just after an order, status offered `declare-lost` of the only region with data. `HS.MOVE` at a gateway was refused twice in 76 SIGTERMs.
 - `addProcessors` leaves `GOMAXPROCS` raised, which may add throttling under a quota.

@@ -6,7 +6,7 @@ import (
 )
 
 // Each script here lets a replica give something up, and at once destroys what the fault model
-// allows. The steps are listed in journal/erasures.md.
+// allows. The steps are listed in journal/decisions/erasures.md.
 
 // One member lags while another leaves, so the leaver is among a write's few holders.
 func TestAnyLossMayFollowARetirement(t *testing.T) {

@@ -28,7 +28,7 @@ import (
 //   - A WATCH begins only at the primary, and maps name that node for its slot until the transaction has ended.
 //   - A new primary lets a connection's first request wait, for those that the old one is still passing on.
 //
-// The waits are in route_turns.go and route_drain.go. journal/cluster-port.md has the alternatives.
+// The waits are in route_turns.go and route_drain.go. journal/decisions/cluster-port.md has the alternatives.
 
 // routeLimits are those of the cluster port.
 type routeLimits struct {

@@ -11,7 +11,7 @@ import (
 
 // An erased user's values may be anywhere in a volume: dead in any history file, a part of any file's dictionary, under a
 // deletion in any table. And nothing says where those lie that were overwritten long before. So a purge writes the
-// whole volume again, and one serves for all the erasures since the last. journal/erasure.md has the alternatives.
+// whole volume again, and one serves for all the erasures since the last. journal/decisions/erasure.md has the alternatives.
 
 // docs/erasing.md promises a day, of which feeds may take two hours. An erasure that just misses a purge waits
 // for the end of that one, for a pause, and then for a purge of each of the node's volumes.

@@ -1,0 +1,37 @@
+# Importing from a source that is in use
+
+## The problem
+
+There was no way in but RedisShake with one setting changed, which homed everyone in one region and died at the first `UNKNOWN`.
+
+## Following
+
+| Option | Why not, or why |
+|---|---|
+| Be a replica: `PSYNC`, an RDB, then commands | Every command would have to exist here, have its keys renamed and stay in one partition. `SETBIT`, `PFADD` or an `MSET` of two users would end the import. Each needs a `ONCE` id. The source forks, and managed services refuse `PSYNC`. |
+| Keyspace notifications | They need `CONFIG SET`, and say nothing of a flush. |
+| **`CLIENT TRACKING ON BCAST`, and `DUMP` of each key that it names** | Chosen. Any client may ask for it, and it covers expiry, eviction and migrating slots. |
+
+Copying state makes every step repeatable. Retrying after a node's death, resuming, and making up for lost notices are then one mechanism: walk the source again, and write what differs. A hot key is copied once for many changes. The price is that a large key is copied whole for each, and that the cluster is consistent only at the cut-over.
+
+Only a key that takes several writes uses `ONCE`, as `RPUSH` must not run twice.
+
+## Overwriting nothing
+
+This first design [did overwrite](../bugs/transfer/import-overwrites-a-new-key.md), and [its verdict was false](../bugs/transfer/follow-misses-consumer-groups.md). Those two pages have what replaced it.
+
+"The cluster was empty at the start" is not enough to allow deleting: a resumed import would delete what an application had written since. The state file lists a hash of each key before it is first written, and only those are ever replaced or deleted.
+
+The comparison repairs nothing. An operator may have switched the application over at the cut-over, and a repair would undo its writes.
+
+## Homes
+
+A write draws an idle partition to the writer's region, and so does a plain read. So the import reads with `READ bounded`, and moves homes after its last write.
+
+## Speed
+
+Five million keys were copied at 83,000 a second on eight cores that also ran twelve nodes and Valkey, and one million at 28,000 on three. So the rate follows the cores, at about 100 µs a key for all twelve replicas. A profile gives the import itself a tenth of that. Asking whether a name is taken with a plain `EXISTS`, and not inside `HS.DO`, took its CPU from 102 to 89 s, and the rate to 88,000 (one run each). The target of 100,000 a second was not reached on eight cores.
+
+## The format
+
+`hdt3213/rdb` was not to be had, and RedisShake's parser is internal and panics on bad input. `RESTORE` takes its payload from clients, so every length is checked against the input that is left, and everything that expands is charged to a budget. Files saved by Redis 6.2, 7.2 and 8.8 and by Valkey 9.1 are test data. The encodings of later Redis releases (templated hashes, released stream entries) follow RedisShake's description, and have met no real server.

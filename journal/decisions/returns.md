@@ -1,0 +1,100 @@
+# Returns
+
+## The problem
+
+A return hurt more than the failure. On twelve machines of four cores, at 275,000 operations a second, a region that came back after 25 s refused nearly all of its users for 12 s. A node that came back slowed its two neighbours for several seconds.
+
+## A region
+
+A cell served as soon as it had a leader. But it answers a write only once it has applied the home's entry, and that lay behind all that it had missed. Reads waited, and then went home 2,048 at a time. With no answers, the windows at the sockets closed.
+
+The way around, through another region, was never taken, as the cell said that it served. And it held each write for 1.24 s, until the local cell could no longer have served a read without it.
+
+| Change | Why |
+|---|---|
+| A cell whose own lane is stale, and served by a stand-in, declines calls until it is fresh and warm. | Most of its region's users are in that lane, so the way around leads to their home. |
+| The router asks the local leader to raise its *floors* to what the stand-in has shown, and then confirms. | The hold becomes a round trip within the region. |
+| A router that has just started waits 120 ms for a local leader, not 700. | Those calls had filled the windows before the first answer. |
+| A replica replays its log before it warms its cache. | Warming was a quarter of the processor in those seconds. |
+
+Declining for *any* stale lane was rejected: one slow far link would send every user abroad for the sake of the travellers.
+
+For the hold, the first design was a lease by which the cell promised to serve no copy older than some time. It needed two clocks compared, a rule for suspensions, and one for a leader that hands over early. Floors are positions. A later leader needs no telling, since it proves itself fresh as of its own start. A router that cannot hear a healthy leader would starve it by raising them for ever, so a leader that serves heeds only one that does.
+
+On one busy host, at 200,000 a second, after 20 s away. Each is one run.
+
+| | Refused in the end | Refusals by nodes, retried |
+|---|--:|--:|
+| Before | 131,700 | |
+| Declining, and floors | 6 | 14,300 |
+| And the last two | 0 | 1 |
+
+What is left there is the half second in which nothing listens, and the clients' retries of that.
+
+With the region's links capped at twice its writes, 15 s away took 23 to 29 s to catch up, where 15 would fill the links. Most of its reads were refused meanwhile, as they do not fit such a link.
+
+## A node
+
+Catching up was meant to go at three times the rate of writes. But a tick in which the leader had applied nothing forgave all that had been read, and rounds can be longer than ticks. It then went in bursts of a megabyte for each shard. On a neighbour that was 85% busy, the reactor's passes fell from 700 a second to 60.
+
+Now only a pause of 100 ms lifts the pace, it reads 128 KiB at a time, and a busy leader gives 1.25 times the writes.
+
+Leads and lanes go back a shard at a time, over 6 s. A lead holds its shard up for a round trip or two, and a lane for about 300 ms, so together they had been more than 1% of a second's calls.
+
+## On twelve machines
+
+At 275,000 a second those machines have little processor to spare. Each row is one run.
+
+| | A node's return: its region's worst write p99 | The region's return |
+|---|---|---|
+| v0.4.0 | 1,446 ms | 945,000 refusals at its own generator, and 22,000 at the others'. Ready after 21 s. |
+| Declining and floors alone | 1,233 ms; in another run, 12,000 refused | Refusals for 10 to 13 s |
+| All of the above, and the release's other savings | 215 ms | Served its own calls again 7 s after its start. The others' generators had 41 refusals. |
+
+The last row is no measure of the region's own users: their generator had failed to start, so the cluster had three quarters of the load, and the returning region only its visitors.
+
+## Tried, and dropped
+
+**One reader of the log at a time**, to leave cores to the calls. Leaders then replayed no faster than followers. On the twelve machines the return took 16 s rather than 11, with as many refusals in all.
+
+## Paced by the processor
+
+A region that came back after 50 s, at 140,000 operations a second on six shared cores, still had a fifth of all reads refused for six seconds (`test/faults/load/region_returns.py`). The cluster needs 3.5 cores, and the return took all six.
+
+The guess was that the returning nodes were busy applying. A profile showed that the *stand-in* was the busiest, and spent 55% of its time reading its log back. It opened the segment, and checked the folder, for each record. A log now keeps up to eight segments open, until its next trim.
+
+And nothing limited fetches but the link. A node now has a pace for them, which grows by a quarter every 100 ms, and halves whenever events wait over 1 ms for a turn. A lane always gets three entries for every two that are written, so a node that is busy for good still catches up. The pace applies only while a stand-in serves the cell's callers: otherwise they are waiting for those very entries.
+
+| | Refused | Ready after |
+|---|--:|--:|
+| Before, two runs | 1.4% and 1.6% of the run's reads | 18 s |
+| With both changes, four runs | None | 26 to 28 s |
+
+The two changes were not run apart. Pacing by `Busy`, as a member's backlog is, was rejected. That takes a mean wait of 10 ms, by when calls are being refused. Shrinking the link's window instead would have confused two limits: the floor that outruns the writes must not apply on a thin link.
+
+## While a node reads its disk
+
+On 48 machines a node took 6 to 9 s to open its data. Its port was shut for 5 s, and it then answered `LOADING`. The host now starts first, without replicas, and routes calls as a gateway's does. It drops every message for a replica, since its usual answer, that it has none, would make its disk pass for an empty one.
+
+A gateway inside the process was the alternative. Its connections would have had to be closed or handed over once the node was open.
+
+## Users stay away until it has caught up
+
+On [twelve machines](../measurements/whole-load.md#faults), `/servingz` called a region's users back 5 s after its start, and half of their requests were then refused for 25 s. It passed because the stand-in answered for the region. Every request then cost the stand-in a read at the home, where a user's own had been a plain one, and took the returning nodes' processors from catching up.
+
+`/servingz` now fails while most shards are read abroad. Shards catch up one by one, over as much as 30 s there, so it then waits for the last, or for a minute. We had held back for fear of emptying a balancer that knows only one region. That one has `/servingz/anywhere`, as do the gateways' pods.
+
+The region had also needed 67 s to be ready after 20 s away. That is about what three entries for every two allow, so we take it that waits never fell to the pace's 1 ms there. It is now 2 ms. The last row below had 4, but with that a simulated node whose turns took 15 ms was not slowed. And all lanes were fetched from the nearest region, which is the stand-in. Those that are over 1,000 entries behind now come from the other two, while those links have room.
+
+One run each, at 200,000 a second on six shared cores, after 15 s away:
+
+| | Reads refused | Worst read p99 from its start | Users back after | Ready after |
+|---|--:|--:|--:|--:|
+| Before | 18,483 | ∞, and over 180 ms for 18 s | 2.4 s | 28.8 s |
+| `/servingz` waits, with [later shedding](shedding.md) | None | 132 ms | 11.1 s | 18.1 s |
+| And the other sources, at the quicker pace | None | 112 ms | 7.9 s | 15.3 s |
+
+## What is left
+
+- **Calls that go round a returning cell are expensive.** The read p99 is over 200 ms until it has caught up, for callers who do not wait for `/servingz`.
+- **A lane could go back in a third of the time.** If the stand-in and the returning cell have both promised nothing since the stand-in's epoch, no other takeover can have a quorum, and the two could do without a third region. It needs the model first, above all for two lost disks.
