@@ -99,7 +99,7 @@ to stderr, and the last line of stdout is the report as JSON. The exit status is
 	flags.BoolVar(&o.ExternalFaults, "external-faults", false, "someone else causes the workload's faults, on time")
 	flags.StringVar(&f.record, "record", "", "save the histograms in this `file`, for \"bench merge\"")
 	flags.StringVar(&o.ProfileDir, "profile", "", "save profiles of the measurement, all nodes' merged, in this `folder`")
-	for _, name := range []string{"nodes", "shards", "memory", "no-cluster-ports", "binary"} {
+	for _, name := range []string{"nodes", "shards", "memory", "emulated-disks", "no-cluster-ports", "binary"} {
 		cmd.MarkFlagsMutuallyExclusive("cluster", name)
 	}
 	cmd.MarkFlagsMutuallyExclusive("run", "start")
@@ -196,7 +196,10 @@ func (f *benchFlags) run(ctx context.Context, o bench.Options) (_ *results.Recor
 			dir     string
 			cluster *dev.Cluster
 		)
-		if dir, err = os.MkdirTemp("", "homestead-bench-"); err != nil {
+		if f.temporary.EmulatedDisks {
+			dir = dev.MemoryDir
+		}
+		if dir, err = os.MkdirTemp(dir, "homestead-bench-"); err != nil {
 			return nil, err
 		}
 		defer func() { err = errors.Join(err, os.RemoveAll(dir)) }()

@@ -1,16 +1,17 @@
 package main
 
 import (
-	"errors"
 	"fmt"
 	"os/signal"
 	"syscall"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
 	"github.com/homestead-db/homestead/internal/lab/dev"
 	"github.com/homestead-db/homestead/internal/node"
 	"github.com/homestead-db/homestead/internal/node/config"
+	"github.com/homestead-db/homestead/internal/sys/diskem"
 )
 
 func newNodeCommand() *cobra.Command {
@@ -50,6 +51,10 @@ func newProcessCommand(kind, summary string) *cobra.Command {
 				return err
 			}
 			p.SyncDelay = disk.Delays()
+			if disk.Emulated {
+				defer diskem.Start()()
+				p.FS = diskem.FS(vfs.Default)
+			}
 			logger := node.NewLogger(cmd.ErrOrStderr(), p.Cluster, kind, p.Self.Name)
 			return node.Run(cmd.Context(), p, version(), logger)
 		},
@@ -58,7 +63,10 @@ func newProcessCommand(kind, summary string) *cobra.Command {
 	cmd.Flags().BoolVar(&checkOnly, "check", false, "only check the configuration, the files that it names, the folder, every path that will be written, and the limit on open files")
 	cmd.Flags().DurationVar(&disk.Sync, "emulate-sync", 0, "for \"homestead dev\"")
 	cmd.Flags().DurationVar(&disk.Stall, "emulate-stall", 0, "for \"homestead dev\"")
-	cobra.CheckErr(errors.Join(cmd.Flags().MarkHidden("emulate-sync"), cmd.Flags().MarkHidden("emulate-stall")))
+	cmd.Flags().BoolVar(&disk.Emulated, "emulate-disk", false, "for \"homestead dev\"")
+	for _, name := range []string{"emulate-sync", "emulate-stall", "emulate-disk"} {
+		cobra.CheckErr(cmd.Flags().MarkHidden(name))
+	}
 	cobra.CheckErr(cmd.MarkFlagRequired("config"))
 	return cmd
 }

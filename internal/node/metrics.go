@@ -16,6 +16,7 @@ import (
 	"github.com/homestead-db/homestead/internal/core/outbox"
 	"github.com/homestead-db/homestead/internal/core/stages"
 	"github.com/homestead-db/homestead/internal/node/status"
+	"github.com/homestead-db/homestead/internal/sys/diskem"
 )
 
 // metricsHandler serves /metrics. The parts of a node keep plain counters, which
@@ -72,7 +73,7 @@ func collectKernel(s scrape) {
 	if process, err := procfs.Self(); err == nil {
 		if io, err := process.IO(); err == nil {
 			s.counter("disk_read_bytes_total", "Bytes that the process had read from disks.", io.ReadBytes)
-			s.counter("disk_written_bytes_total", "Bytes that the process had written to disks.", io.WriteBytes)
+			s.counter("disk_written_bytes_total", "Bytes that the process had written to disks.", io.WriteBytes+diskem.WrittenBytes())
 		}
 	}
 }

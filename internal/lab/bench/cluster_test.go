@@ -13,6 +13,7 @@ import (
 	"github.com/homestead-db/homestead/internal/lab/dev"
 	"github.com/homestead-db/homestead/internal/lab/dev/devtest"
 	"github.com/homestead-db/homestead/internal/lab/workload"
+	"github.com/homestead-db/homestead/internal/sys/diskem"
 )
 
 func TestRealClusterThroughANodesDeath(t *testing.T) {
@@ -62,15 +63,7 @@ func TestSlowHardwareDelaysWrites(t *testing.T) {
 	const slowMillis = 40
 	for name, hardware := range map[string]workload.Hardware{"links": {LocalRTTMillis: slowMillis}, "disks": {SyncMillis: slowMillis}} {
 		t.Run(name, func(t *testing.T) {
-			load := workload.Reference()
-			load.StayHome()
-			load.Regions, load.RTTMillis, load.RegionShare = []string{"a", "b"}, [][]float64{{0, 1}, {1, 0}}, []float64{0.5, 0.5}
-			load.Users, load.Phases[0].Seconds, load.Hardware = 100, 0.5, hardware
-			o := Options{Workload: load, Rate: 1000, Light: true, Target: driver.Target{Protocol: driver.Homestead{}, FollowSlots: true}}
-			if err := o.UseCluster(devtest.Start(t, dev.Options{Workload: load}).ManifestPath(), nil); err != nil {
-				t.Fatal(err)
-			}
-			report := mustRun(t, o)
+			report := runNearby(t, hardware, dev.Options{})
 			if p50 := report.Writes.P50; p50 < slowMillis {
 				t.Errorf("half of the writes took %v ms or less", p50)
 			}
@@ -87,4 +80,32 @@ func TestSlowHardwareDelaysWrites(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestEmulatedDisksDelayAndCountWrites(t *testing.T) {
+	dir, err := os.MkdirTemp(dev.MemoryDir, "homestead-test-")
+	if err != nil {
+		t.Skip("no folder in memory:", err)
+	}
+	t.Cleanup(func() { _ = os.RemoveAll(dir) })
+	report := runNearby(t, workload.Hardware{}, dev.Options{Dir: dir, EmulatedDisks: true})
+	if got, least := report.Stages[0].Spreads["home_commit"].Mean, diskem.SyncTime.Seconds()*1000; float64(got) < least {
+		t.Errorf("a commit took %v ms, and a sync alone takes %v", got, least)
+	}
+	if totals := report.ServerTotals; totals[results.Syncs] == 0 || totals[results.BytesWritten] < 4096*totals[results.Syncs] {
+		t.Errorf("%v bytes were written in %v syncs", totals[results.BytesWritten], totals[results.Syncs])
+	}
+}
+
+// runNearby runs a short load on two regions that are 1 ms apart.
+func runNearby(t *testing.T, hardware workload.Hardware, cluster dev.Options) *results.Report {
+	load := workload.Reference()
+	load.StayHome()
+	load.Regions, load.RTTMillis, load.RegionShare = []string{"a", "b"}, [][]float64{{0, 1}, {1, 0}}, []float64{0.5, 0.5}
+	load.Users, load.Phases[0].Seconds, load.Hardware, cluster.Workload = 100, 0.5, hardware, load
+	o := Options{Workload: load, Rate: 1000, Light: true, Target: driver.Target{Protocol: driver.Homestead{}, FollowSlots: true}}
+	if err := o.UseCluster(devtest.Start(t, cluster).ManifestPath(), nil); err != nil {
+		t.Fatal(err)
+	}
+	return mustRun(t, o)
 }

@@ -39,6 +39,8 @@ type Options struct {
 	Shards   int // twice Nodes by default
 	// MemoryBytes is each node's memory setting. By default they share a quarter of the machine's.
 	MemoryBytes int64
+	// EmulatedDisks gives each node a disk of its own: see package diskem. Dir must be in memory.
+	EmulatedDisks bool
 	// NoClusterPorts leaves those out, as the files of v0.6.0 do.
 	NoClusterPorts bool
 	// HistoryBucket is every node's history_bucket.

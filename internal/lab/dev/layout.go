@@ -41,6 +41,9 @@ func layOut(o Options) (*Manifest, error) {
 	m.MemoryBytes = cmp.Or(o.MemoryBytes, m.MemoryBytes)
 	m.HistoryBucket = cmp.Or(o.HistoryBucket, m.HistoryBucket)
 	m.NoClusterPorts = m.NoClusterPorts || o.NoClusterPorts
+	if m.EmulatedDisks = m.EmulatedDisks || o.EmulatedDisks; m.EmulatedDisks && !inMemory(o.Dir) {
+		return nil, fmt.Errorf("emulated disks need a folder in memory, such as one under %s on Linux, and %s is not", MemoryDir, o.Dir)
+	}
 	if w := o.Workload; w != nil {
 		m.RTTMillis, m.LossPercent, m.JitterMillis, m.Hardware = w.RTTMillis, w.LossPercent, w.JitterMillis, w.Hardware
 	}

@@ -36,6 +36,7 @@ type Manifest struct {
 	LossPercent  float64     `json:"loss_percent"`
 	JitterMillis float64     `json:"jitter_ms"`
 	workload.Hardware
+	EmulatedDisks  bool              `json:"emulated_disks,omitempty"`
 	MemoryBytes    int64             `json:"memory_bytes,omitempty"` // of each node, unless it is the default
 	NoClusterPorts bool              `json:"no_cluster_ports,omitempty"`
 	HistoryBucket  string            `json:"history_bucket,omitempty"`

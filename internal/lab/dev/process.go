@@ -112,7 +112,7 @@ func (c *Cluster) spawn(n ManifestNode) (*os.Process, error) {
 	}
 	defer func() { _ = log.Close() }()
 	m := c.Manifest()
-	disk := SlowDisk{Sync: config.Milliseconds(m.SyncMillis), Stall: config.Milliseconds(m.StallMillis)}
+	disk := SlowDisk{Emulated: m.EmulatedDisks, Sync: config.Milliseconds(m.SyncMillis), Stall: config.Milliseconds(m.StallMillis)}
 	command := exec.Command(c.binary, append([]string{"node", "--config", n.Config}, disk.flags()...)...)
 	command.Stdout, command.Stderr = log, log
 	// Nodes that each took the whole machine for theirs would burn it in idle

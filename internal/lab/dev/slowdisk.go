@@ -5,9 +5,14 @@ import (
 	"time"
 )
 
-// A SlowDisk makes the syncs of a node's log take longer than the host's disk does.
+// MemoryDir is where Linux keeps files in memory.
+const MemoryDir = "/dev/shm"
+
+// A SlowDisk makes a node's writes take longer than the host's disk does.
 type SlowDisk struct {
-	Sync time.Duration // added to each
+	// Emulated has all its writes wait for package diskem.
+	Emulated bool
+	Sync     time.Duration // added to each sync of its log
 	// Stall is how long no sync ends, once in every second. Each disk draws the
 	// moment anew each time, so that two seldom stall together.
 	Stall time.Duration
@@ -16,7 +21,7 @@ type SlowDisk struct {
 // Delays returns a function that says how long to hold back a sync that has just
 // ended, or nil if there is nothing to emulate.
 func (d SlowDisk) Delays() func() time.Duration {
-	if d == (SlowDisk{}) {
+	if d.Sync+d.Stall == 0 {
 		return nil
 	}
 	seed, began := maphash.MakeSeed(), time.Now()
@@ -34,9 +39,12 @@ func (d SlowDisk) delay(seed maphash.Seed, now time.Duration) time.Duration {
 }
 
 // flags returns the flags of "homestead node" that ask for the disk.
-func (d SlowDisk) flags() []string {
-	if d == (SlowDisk{}) {
-		return nil
+func (d SlowDisk) flags() (flags []string) {
+	if d.Emulated {
+		flags = append(flags, "--emulate-disk")
 	}
-	return []string{"--emulate-sync", d.Sync.String(), "--emulate-stall", d.Stall.String()}
+	if d.Sync+d.Stall != 0 {
+		flags = append(flags, "--emulate-sync", d.Sync.String(), "--emulate-stall", d.Stall.String())
+	}
+	return flags
 }

@@ -6,6 +6,8 @@ import (
 	"strconv"
 	"strings"
 	"syscall"
+
+	"golang.org/x/sys/unix"
 )
 
 // childAttributes have the kernel kill a node when its supervisor dies, even a
@@ -34,6 +36,11 @@ func isBeingKilled(pid int) bool {
 		}
 	}
 	return false
+}
+
+func inMemory(dir string) bool {
+	var volume unix.Statfs_t
+	return unix.Statfs(dir, &volume) == nil && volume.Type == unix.TMPFS_MAGIC
 }
 
 // shortPath names an open folder briefly, since a socket's path has room for

@@ -13,3 +13,5 @@ import (
 func childAttributes() *syscall.SysProcAttr { return &syscall.SysProcAttr{Setpgid: true} }
 func isBeingKilled(pid int) bool            { return syscall.Kill(pid, 0) != nil }
 func shortPath(dir *os.File) string         { return dir.Name() }
+
+func inMemory(string) bool { return false }

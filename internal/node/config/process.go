@@ -46,7 +46,7 @@ type Process struct {
 
 	// LinksFile names the emulated network of a dev cluster.
 	LinksFile string
-	// FS holds the log and the store. Only tests set it, to give a node a bad disk.
+	// FS holds the log and the store. Only tests and dev clusters set it, to give a node a bad or an emulated disk.
 	FS vfs.FS
 	// ClockError, unless nil, is added to the wall clock. Only tests set it.
 	ClockError func() time.Duration

@@ -10,6 +10,7 @@ import (
 
 	"github.com/homestead-db/homestead/internal/storage/headroom"
 	"github.com/homestead-db/homestead/internal/sys/directio"
+	"github.com/homestead-db/homestead/internal/sys/diskem"
 )
 
 const (
@@ -140,6 +141,9 @@ func (f *rosterFile) overwrite(records []byte, at int) error {
 	file, err := os.OpenFile(f.path, os.O_WRONLY|syncData, 0) // each time, as the cache may have been cleared
 	if err != nil {
 		return err
+	}
+	if len(records) > 0 {
+		diskem.Wait(len(records), 1)
 	}
 	_, err = file.WriteAt(records, int64(at))
 	return errors.Join(err, file.Close())

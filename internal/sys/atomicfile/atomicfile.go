@@ -8,6 +8,8 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+
+	"github.com/homestead-db/homestead/internal/sys/diskem"
 )
 
 // Write replaces a file. A power failure may undo it.
@@ -22,7 +24,7 @@ func WriteDurably(path string, data []byte, mode os.FileMode) error {
 
 // CopyDurably is WriteDurably for all that a reader has.
 func CopyDurably(path string, content io.Reader, mode os.FileMode) error {
-	if err := write(path, content, mode, (*os.File).Sync); err != nil {
+	if err := write(path, content, mode, syncFile); err != nil {
 		return err
 	}
 	return SyncEntry(path)
@@ -34,7 +36,12 @@ func SyncEntry(path string) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(dir.Sync(), dir.Close())
+	return errors.Join(syncFile(dir), dir.Close())
+}
+
+func syncFile(file *os.File) error {
+	diskem.Wait(0, 1)
+	return file.Sync()
 }
 
 func write(path string, content io.Reader, mode os.FileMode, finish func(*os.File) error) error {
@@ -42,7 +49,8 @@ func write(path string, content io.Reader, mode os.FileMode, finish func(*os.Fil
 	if err != nil {
 		return err
 	}
-	_, err = io.Copy(file, content)
+	size, err := io.Copy(file, content)
+	diskem.Wait(int(size), 0)
 	if err = errors.Join(err, file.Chmod(mode), finish(file), file.Close()); err == nil {
 		err = os.Rename(file.Name(), path)
 	}
