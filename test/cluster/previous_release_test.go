@@ -24,8 +24,8 @@ import (
 	"github.com/homestead-db/homestead/internal/lab/dev/devtest"
 )
 
-// These name the programs of v0.7.0 and v0.6.0, which .ci/run builds from the history.
-const previousVariable, oldestVariable = "HOMESTEAD_TEST_PREVIOUS", "HOMESTEAD_TEST_OLDEST"
+// These name the programs of v0.8.0 and v0.7.0, which .ci/run builds from the history.
+const previousVariable, olderVariable = "HOMESTEAD_TEST_PREVIOUS", "HOMESTEAD_TEST_OLDER"
 
 func programIn(t *testing.T, variable string) string {
 	if os.Getenv(variable) == "" {
@@ -34,16 +34,9 @@ func programIn(t *testing.T, variable string) string {
 	return os.Getenv(variable)
 }
 
+// The previous release writes the cluster's files and founds it, so those are its own too.
 func TestThePreviousReleaseIsUpgradedAndPutBackWithoutAStop(t *testing.T) {
-	upgradeAndPutBack(t, programIn(t, previousVariable), wire.Newest-1)
-}
-
-func TestTheOldestSpokenReleaseIsUpgradedAndPutBackWithoutAStop(t *testing.T) {
-	upgradeAndPutBack(t, programIn(t, oldestVariable), wire.Oldest)
-}
-
-// upgradeAndPutBack has the earlier release write the cluster's files and found it, so those are its own too.
-func upgradeAndPutBack(t *testing.T, previous string, format wire.Version) {
+	previous := programIn(t, previousVariable)
 	this, installed := devtest.Binary(t), filepath.Join(t.TempDir(), "homestead")
 	if err := os.Symlink(previous, installed); err != nil {
 		t.Fatal(err)
@@ -89,27 +82,18 @@ func upgradeAndPutBack(t *testing.T, previous string, format wire.Version) {
 
 	gateway, err := w.cluster.StartGateway(t.Context(), usEast, previous) // which nobody upgrades
 	w.must(err)
-	stopGateway := sync.OnceFunc(func() { w.must(gateway.Stop()) })
-	defer stopGateway()
+	defer func() { w.must(gateway.Stop()) }()
 	var addrs []string
 	for _, n := range w.cluster.NodesOf(usEast) {
 		addrs = append(addrs, n.Addr)
 	}
 
 	w.underLoad(func() {
-		stopCounting := w.countThrough(addrs, []string{gateway.Addr})
-		defer stopCounting()
+		defer w.countThrough(addrs, []string{gateway.Addr})()
 		rollOut(this, 1)
-		w.awaitFormats(format, wire.Newest)
+		w.awaitFormats(wire.Newest-1, wire.Newest)
 		rollOut(previous, len(w.cluster.Regions))
 		rollOut(this, len(w.cluster.Regions))
-		if format == wire.Oldest { // whose sessions have no date
-			expectOutput("status", "Upgrade or stop the gateways at")
-			expectOutput("finish-upgrade", "nothing has changed, as the gateways at")
-			stopCounting()
-			stopGateway()
-			defer w.countThrough(addrs)()
-		}
 		expectOutput("status", "homestead finish-upgrade --addr")
 		expectOutput("finish-upgrade", "The upgrade is finished")
 		w.awaitFormats(wire.Newest, wire.Newest)

@@ -11,7 +11,7 @@ import (
 )
 
 func TestARestoreThatCannotKeepClientsAwayIsRefused(t *testing.T) {
-	previous, url := programIn(t, previousVariable), "file://"+t.TempDir()
+	previous, url := programIn(t, olderVariable), "file://"+t.TempDir()
 	w := startWith(t, dev.Options{Shards: 1, Workload: twoNearRegions(), Binary: previous})
 	fill := func(tag string, value int) {
 		for first := 0; first < 12_000; first += 1000 {

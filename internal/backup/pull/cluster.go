@@ -75,7 +75,7 @@ func Dial(ctx context.Context, options redis.Options, bytesPerSecond int64) (*Cl
 	options.PoolSize, options.DialTimeout = 64, readTimeout
 	c := &Cluster{options: options, bytesPerSecond: bytesPerSecond, nodes: map[string]*remote{}}
 	layout, err := c.askLayout(ctx, options.Addr)
-	if err == nil && layout.Founding != "" && layout.Format < wire.Newest {
+	if err == nil && layout.Founding != "" && layout.Format < 7 {
 		layout, err = c.askNearestNode(ctx, layout)
 	}
 	switch {

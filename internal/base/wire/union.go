@@ -2,13 +2,15 @@ package wire
 
 import (
 	"fmt"
+	"math"
 	"reflect"
+	"slices"
 )
 
 // A Union codes values of several types, each under a tag: its place in the
 // list that made the union. New types therefore go at the end of the list.
 type Union struct {
-	types  []reflect.Type
+	types  []reflect.Type // by tag; nil for one that is reserved
 	since  []Version // by tag
 	reused []Reused  // by tag; nil for most
 	tags   map[reflect.Type]int
@@ -41,14 +43,28 @@ func (u *Union) Since(v Version, examples ...Value) *Union {
 	return u
 }
 
+// From has the next type take a tag, and leaves those before it unused. So each area of the code
+// can add to a range of its own: see docs/contributing/formats.md.
+func (u *Union) From(tag int) *Union {
+	if tag < len(u.types) {
+		panic(fmt.Sprintf("wire: tag %d of the union is taken", tag))
+	}
+	for len(u.types) < tag {
+		u.types, u.since, u.reused = append(u.types, nil), append(u.since, math.MaxUint8), append(u.reused, nil)
+	}
+	return u
+}
+
 // Has reports whether a version has a value's type.
 func (u *Union) Has(v Version, value Value) bool {
 	tag, known := u.tags[reflect.TypeOf(value)]
 	return known && u.since[tag] <= v
 }
 
-// Types returns the union's types, by tag.
-func (u *Union) Types() []reflect.Type { return u.types }
+// Types returns the union's types, in the order of their tags.
+func (u *Union) Types() []reflect.Type {
+	return slices.DeleteFunc(slices.Clone(u.types), func(t reflect.Type) bool { return t == nil })
+}
 
 // Code codes a value of one of the union's types. It decodes into the one that is there, if that is
 // Resettable and of the right type.

@@ -7,7 +7,7 @@ type Version uint8
 
 const (
 	// Newest is the last version that this release knows. It decodes all before it.
-	Newest Version = 7
+	Newest Version = 8
 	// Oldest is the first that it writes or speaks, and does until a Format rises.
 	// Two releases can meet if it is no later than the earlier one's Newest.
 	Oldest Version = 5

@@ -73,3 +73,20 @@ func TestAKindIsConfinedToItsVersions(t *testing.T) {
 	}()
 	kinds.Code(new(Codec), &sent)
 }
+
+func TestAReservedTagIsNoKind(t *testing.T) {
+	kinds := NewUnion(&nothing{}).From(64).Since(Newest, &number{})
+	var sent, got Value = &number{7}, nil
+	out := Newest.Encoder(nil)
+	kinds.Code(&out, &sent)
+	in, tag := Newest.Decoder(out.Buffer()), 0
+	if Int(&in, &tag); tag != 64 || len(kinds.Types()) != 2 {
+		t.Errorf("the tag is %d, of %v", tag, kinds.Types())
+	}
+	out, tag = Newest.Encoder(nil), 63
+	Int(&out, &tag)
+	in = Newest.Decoder(out.Buffer())
+	if kinds.Code(&in, &got); !errors.Is(in.Err(), ErrMalformed) {
+		t.Errorf("a reserved tag gives %v", in.Err())
+	}
+}

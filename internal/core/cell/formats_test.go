@@ -26,7 +26,7 @@ import (
 
 // released is the last version that a release has written. Its bytes, and those of
 // the versions before it, never change.
-const released wire.Version = 6
+const released wire.Version = 7
 
 const (
 	pinsFolder = "testdata/formats" // with a file for each package
