@@ -26,8 +26,7 @@ const layoutAge = 5 * time.Second
 // datePatience is how long Dial looks for a node that knows the date.
 const datePatience = 20 * time.Second
 
-// ErrEarlyFormat says that a cluster has no streams yet.
-var ErrEarlyFormat = errors.New(`the cluster is still in the previous release's format: see "homestead finish-upgrade"`)
+var errEarlyFormat = errors.New(`the cluster, or this gateway, is still in the format of v0.7.0 or older: see "homestead finish-upgrade"`)
 
 // A Layout is the reply to HS.ADMIN REPLICAS.
 type Layout struct {
@@ -75,15 +74,12 @@ func Dial(ctx context.Context, options redis.Options, bytesPerSecond int64) (*Cl
 	options.PoolSize, options.DialTimeout = 64, readTimeout
 	c := &Cluster{options: options, bytesPerSecond: bytesPerSecond, nodes: map[string]*remote{}}
 	layout, err := c.askLayout(ctx, options.Addr)
-	if err == nil && layout.Founding != "" && layout.Format < 7 {
-		layout, err = c.askNearestNode(ctx, layout)
-	}
 	switch {
 	case err != nil:
 	case layout.Founding == "":
 		err = errors.New("the cluster has not been founded")
-	case layout.Format < stream.Since:
-		err = ErrEarlyFormat
+	case layout.Format < wire.Floor:
+		err = errEarlyFormat
 	default:
 		c.Origin, c.layout, c.askedAt = layout.Origin, layout, time.Now()
 		for _, n := range layout.Nodes {
@@ -97,18 +93,6 @@ func Dial(ctx context.Context, options redis.Options, bytesPerSecond int64) (*Cl
 	}
 	c.Close()
 	return nil, err
-}
-
-// askNearestNode is for the format, of which a gateway of an earlier release never learns.
-func (c *Cluster) askNearestNode(ctx context.Context, given *Layout) (_ *Layout, err error) {
-	for _, i := range slices.Concat(given.Replicas[:min(1, len(given.Replicas))]...) {
-		var layout *Layout
-		if layout, err = c.askLayout(ctx, given.Nodes[i].Addr); err == nil && layout.Same(&given.Origin) {
-			given.Format = max(given.Format, layout.Format)
-			return given, nil
-		}
-	}
-	return nil, errors.Join(errors.New("none of the nodes that it names tells the cluster's format"), err)
 }
 
 // findDate believes no single machine's clock.

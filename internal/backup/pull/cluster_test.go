@@ -49,25 +49,6 @@ func TestTheDateIsNeverThatOfOneMachinesClock(t *testing.T) {
 	}
 }
 
-func TestTheFormatIsNotThatOfAnOlderGateway(t *testing.T) {
-	dial := func(_ context.Context, _, addr string) (net.Conn, error) {
-		l := Layout{Origin: archive.Origin{Founding: "f", Format: wire.Newest, Shards: 1}, Nodes: []Node{{Addr: "node"}}, Replicas: [][]int{{0}}}
-		if addr == "gateway" {
-			l.Format--
-		}
-		client, server := net.Pipe()
-		go serveLayout(server, l)
-		return client, nil
-	}
-	c, err := Dial(t.Context(), redis.Options{Addr: "gateway", Dialer: dial, Protocol: 2, DisableIdentity: true}, 1)
-	if err != nil {
-		t.Fatal(err)
-	}
-	if c.Close(); c.Format != wire.Newest {
-		t.Errorf("the format is %d", c.Format)
-	}
-}
-
 func TestOneNodeThatAnswersIsNoWayToAllShards(t *testing.T) {
 	for _, trial := range []struct {
 		second []int

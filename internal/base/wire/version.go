@@ -8,8 +8,11 @@ type Version uint8
 const (
 	// Newest is the last version that this release knows. It decodes all before it.
 	Newest Version = 8
-	// Oldest is the first that it writes or speaks, and does until a Format rises.
+	// Floor is the first that a cluster runs in, and what a process writes until its Format rises.
 	// Two releases can meet if it is no later than the earlier one's Newest.
+	Floor Version = 7
+	// Oldest is the first that a frame may have, as an earlier release's process begins in it. What is
+	// written without a Format is in it too, such as stored headers and the gossip's digest, so it must not rise.
 	Oldest Version = 5
 )
 

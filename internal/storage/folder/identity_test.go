@@ -27,7 +27,14 @@ func TestADamagedIdentityIsWrittenAgainFromTheLabels(t *testing.T) {
 		for bit := range 8 * len(want.identity+formatLine(format)) {
 			text := []byte(want.identity + formatLine(format))
 			text[bit/8] ^= 1 << (bit % 8)
-			expectOwn(string(text))
+			if !namesLaterFormat(string(text)) {
+				expectOwn(string(text))
+				continue
+			}
+			f.writeIdentity(string(text)) // which is as near to a later release's
+			if found, err := f.check(); err == nil {
+				t.Fatalf("with the identity %q, the folder is %+v", text, found)
+			}
 		}
 	}
 	own := whole[f.path(Identity)]
