@@ -127,6 +127,32 @@ func TestAnErasureInAnOlderGenerationCounts(t *testing.T) {
 	s.expect(Latest, s.content())
 }
 
+func TestAnErasureThatAnOrderGaveUpHidesNoLaterWrite(t *testing.T) {
+	s := newShard(t, nil)
+	kept := s.write(0, "", "SET", "balance:{ann}", "secret").Effects
+	givenUp := s.copy()
+	s.write(0, "", "HS.ERASE", "{ann}")
+	s.flush(givenUp)
+
+	s.bank.Erase()
+	s.check(s.bank.Apply(kept))
+	s.write(0, "", "SET", "balance:{ann}", 500)
+	for range 2 { // the second is the next day's copy
+		g := s.copy()
+		s.write(0, "", "INCR", "balance:{ann}")
+		want, moment := s.content(), s.date
+		s.flush(g)
+		s.expect(moment, want)
+		s.expect(Latest, want)
+	}
+	if erased := must(must(s.archive.At(t.Context(), Latest, nil)).Erasures(t.Context(), 0)); len(erased) > 0 {
+		t.Errorf("a whole restore would erase %v", erased)
+	}
+	if got := fmt.Sprint(must(s.read(givenUp.From))); strings.Contains(got, "secret") {
+		t.Errorf("a moment before the erasure has %q", got)
+	}
+}
+
 // v0.7.0 stored a segment amid the doubt, and then only moved the head.
 func TestAnEarlierReleasesLastUndatedWriteIsInNoEarlierMoment(t *testing.T) {
 	s, origin := newShard(t, nil), originIn(firstFormat)

@@ -72,8 +72,9 @@ func (m *Moment) ErasureDates(ctx context.Context, shard topology.Shard) (atMill
 	return atMillis, err
 }
 
-// tombstonesOf returns all that a shard is known to have had. Any generation may
-// have a partition's last, as a second writer can go on with an old one.
+// tombstonesOf returns all that bear on the moment. Tombstones stay for good, so an earlier generation's are in the copy that
+// is read, unless an order has given them up. The user was then served again, and such an erasure must not hide their later writes.
+// The furthest generation counts even if it is an earlier one, as a second writer can go on with that.
 func (m *Moment) tombstonesOf(ctx context.Context, shard topology.Shard) ([]tombstones, error) {
 	generations, err := m.skimmed(ctx, shard)
 	if err != nil {
@@ -82,12 +83,13 @@ func (m *Moment) tombstonesOf(ctx context.Context, shard topology.Shard) ([]tomb
 	lists, last := make([]tombstones, len(generations)), furthest(generations)
 	if err := inParallel(ctx, len(generations), func(ctx context.Context, i int) error {
 		g, read := generations[i], m.generations[shard]
-		// Tombstones stay for good, so the others' lists only matter if the cluster has since given up some data.
-		if g != last && g.folder != read.folder {
+		if g == last || g.folder == read.folder {
+			return g.findTombstones(ctx, &lists[i], g.folder != read.folder, m.chosenRanks())
+		} else if g.folder > read.folder { // whose erasures the furthest has too, unless they were given up
 			_, err := g.readLists(ctx, &lists[i])
 			return err
 		}
-		return g.findTombstones(ctx, &lists[i], g.folder != read.folder, m.chosenRanks())
+		return nil
 	}); err != nil {
 		return nil, err
 	}
