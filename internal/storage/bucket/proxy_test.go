@@ -83,3 +83,21 @@ func TestAReplyThatBreaksOffIsAskedForAgain(t *testing.T) {
 		}
 	}
 }
+
+// Google Cloud Storage answers with NoSuchKey, where Amazon's S3 gives 204.
+func TestDeletingAMissingObjectSucceeds(t *testing.T) {
+	t.Setenv("AWS_ACCESS_KEY_ID", "test")
+	t.Setenv("AWS_SECRET_ACCESS_KEY", "test")
+	for body, gone := range map[string]bool{
+		"<html>404 Not Found</html>": false, "<Error><Code>NoSuchBucket</Code></Error>": false, "<Error><Code>NoSuchKey</Code></Error>": true,
+	} {
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { http.Error(w, body, http.StatusNotFound) }))
+		b, err := Open("s3://backups/p?region=r&endpoint=" + server.URL)
+		if err == nil {
+			err = b.Delete(t.Context(), "k")
+		}
+		if server.Close(); (err == nil) != gone {
+			t.Errorf("%q gives %v", body, err)
+		}
+	}
+}

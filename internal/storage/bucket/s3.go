@@ -169,5 +169,9 @@ func (s *s3) List(ctx context.Context, folder, after string) (objects []Object, 
 func compareNames(a, b Object) int { return strings.Compare(a.Name, b.Name) }
 
 func (s *s3) Delete(ctx context.Context, name string) error {
-	return s.explain(name, s.client.RemoveObject(ctx, s.bucket, s.prefix+name, minio.RemoveObjectOptions{}))
+	err := s.client.RemoveObject(ctx, s.bucket, s.prefix+name, minio.RemoveObjectOptions{})
+	if minio.ToErrorResponse(err).Code == minio.NoSuchKey { // as Google's answers, where Amazon's says nothing
+		return nil
+	}
+	return s.explain(name, err)
 }
