@@ -142,7 +142,7 @@ func dialStreams(cmd *cobra.Command, target *adminTarget, rate string) (*pull.Cl
 
 func newBackupCreateCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "create --to URL --addr NODE",
+		Use:   "create --to URL --addr NODE (--key-file FILE | --no-encrypt)",
 		Short: "Take a backup of a running cluster, or bring one up to date",
 		Long: `Take a backup of a running cluster, or bring one up to date.
 
@@ -158,9 +158,11 @@ after an interruption. It deletes nothing, unless --keep is given.`,
 	var target adminTarget
 	var o backup.Options
 	var every, keep, rate, shards string
+	var plain bool
 	place.addFlags(cmd, "to")
 	target.addFlags(cmd)
 	flags := cmd.Flags()
+	flags.BoolVar(&plain, "no-encrypt", false, "store the data so that anyone who can read the bucket can read it")
 	flags.BoolVar(&o.Follow, "follow", false, "go on adding changes until interrupted")
 	flags.StringVar(&every, "every", backup.DefaultEvery, "copy a shard again once its last copy has this `age`")
 	flags.StringVar(&keep, "keep", "", "with --follow, delete what no moment of this `age` or less needs")
@@ -171,6 +173,8 @@ after an interruption. It deletes nothing, unless --keep is given.`,
 		b, key, err := place.resolve()
 		if err != nil {
 			return err
+		} else if plain == (key != nil) {
+			return errors.New(`give either --key-file, with a key such as "openssl rand -hex 32" prints, or --no-encrypt`)
 		} else if o.Every, err = config.ParseAge(every); err != nil {
 			return fmt.Errorf("--every: %w", err)
 		} else if keep != "" && !o.Follow {

@@ -2,6 +2,10 @@ package main
 
 import (
 	"errors"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -27,5 +31,28 @@ func TestPruningGoesByTheBackupsOwnDates(t *testing.T) {
 	root.SetArgs([]string{"backup", "prune", "--from", "file://localhost" + dir, "--keep", "3d"})
 	if err = errors.Join(err, root.ExecuteContext(t.Context())); err != nil || !strings.HasPrefix(out.String(), "Deleted 1 ") {
 		t.Errorf("it says %q (%v)", &out, err)
+	}
+}
+
+func TestEncryptionAndTheMomentToReplaceWithMustBeChosen(t *testing.T) {
+	url, key := "file://"+t.TempDir(), filepath.Join(t.TempDir(), "key")
+	if err := os.WriteFile(key, []byte(strings.Repeat("7", 64)), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	noNode := httptest.NewServer(http.NotFoundHandler())
+	defer noNode.Close()
+	for _, try := range []struct {
+		words []string
+		want  string
+	}{
+		{[]string{"backup", "create", "--to", url}, "give either --key-file"},
+		{[]string{"backup", "create", "--to", url, "--no-encrypt", "--key-file", key}, "give either --key-file"},
+		{[]string{"restore", "--from", url, "--partition", "ann", "--replace"}, "--replace needs --at"},
+	} {
+		root := newRootCommand()
+		root.SetArgs(append(try.words, "--addr", noNode.Listener.Addr().String()))
+		if err := root.ExecuteContext(t.Context()); err == nil || !strings.Contains(err.Error(), try.want) {
+			t.Errorf("%q gives %v", try.words, err)
+		}
 	}
 }

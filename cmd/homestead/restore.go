@@ -25,8 +25,8 @@ has ended. If it is interrupted, the same command goes on.
 
 With either, the chosen keys are written into the cluster as new writes, each
 user's at once. A user who has any of them now is left alone, unless --replace
-is given. That makes the user's chosen keys exactly what they were. One who has
-made or received a send since is left alone too, unless --break-sends is given.
+is given, with --at. That makes the user's chosen keys exactly what they were. One
+who has made or received a send since is left alone too, unless --break-sends is given.
 
 It reads the backup once before it writes, so a damaged one changes nothing.
 A user who has been erased since the moment is never restored.`,
@@ -43,7 +43,7 @@ A user who has been erased since the moment is never restored.`,
 	flags.StringVar(&at, "at", "latest", "the `moment`: a time such as 2027-01-08T14:30:00Z, latest, or end for each shard's own last")
 	addPartitionFlag(cmd, &partitions)
 	flags.StringVar(&pattern, "match", "", "restore the keys that match this `glob`")
-	flags.BoolVar(&o.Replace, "replace", false, "overwrite and delete the chosen keys that a user has now")
+	flags.BoolVar(&o.Replace, "replace", false, "overwrite and delete the chosen keys that a user has now; it needs --at")
 	flags.BoolVar(&o.OtherCluster, "other-cluster", false, "allow chosen users to come from another cluster's backup")
 	flags.BoolVar(&o.OthersStopped, "others-stopped", false, "finish a whole restore although an earlier run was killed, or its machine lost")
 	flags.BoolVar(&o.SkipVerify, "skip-verify", false, "do not read the backup first; damage then stops the restore partway")
@@ -54,6 +54,9 @@ A user who has been erased since the moment is never restored.`,
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
 		if o.At, err = parseMoment(at); err != nil {
 			return err
+		} else if o.Replace && !flags.Changed("at") {
+			return errors.New("--replace needs --at, as the latest moment may have the mistake that is to be undone: " +
+				"give a time at least a second before it, or --at latest")
 		}
 		if o.Log = cmd.ErrOrStderr(); flags.Changed("match") {
 			o.Pattern = append([]byte{}, pattern...)

@@ -244,7 +244,7 @@ func TestChosenUsersAreRestoredFromS3(t *testing.T) {
 }
 
 func restoreChosenUsers(w world, url string) {
-	create := []string{"backup", "create", "--to", url, "--addr", w.addrIn(euWest)}
+	create := []string{"backup", "create", "--no-encrypt", "--to", url, "--addr", w.addrIn(euWest)}
 	restore := func(more ...string) []string {
 		return append([]string{"restore", "--from", url, "--addr", w.addrIn(usEast)}, more...)
 	}

@@ -80,8 +80,8 @@ func timeBackup(b *testing.B, url string) {
 	run := func(label string, amount int, unit, want string, args ...string) {
 		w.timeStep(label, amount, unit, func() { w.expectTool(true, want, append(args, "--key-file", keyFile, "--addr", w.addr(usWest))...) })
 	}
-	run("backup, from one node at a time", size, "MB", "has every write", "backup", "create", "--to", url, "--parallel", "1")
-	run("one user's restore", 50, "keys", "Restored 50 keys", "restore", "--from", url, "--partition", "42", "--replace")
+	run("backup, from one node at a time", size, "MB", "has every write", "backup", "create", "--no-encrypt", "--to", url, "--parallel", "1")
+	run("one user's restore", 50, "keys", "Restored 50 keys", "restore", "--from", url, "--partition", "42", "--at", "latest", "--replace")
 	w.must(source.Stop())
 	w.must(os.RemoveAll(options.Dir))
 	w = open(b, devtest.Start(b, options).ManifestPath())

@@ -49,7 +49,7 @@ func TestAWholeRestoreKeepsClientsAway(t *testing.T) {
 	for i := range 3 {
 		old.surely(usWest, "SET", fmt.Sprint(key, i), noise.Of(key, 90_000))
 	}
-	old.expectTool(true, "has every write", "backup", "create", "--to", url, "--addr", old.addrIn(usWest))
+	old.expectTool(true, "has every write", "backup", "create", "--no-encrypt", "--to", url, "--addr", old.addrIn(usWest))
 
 	w := open(t, devtest.Start(t, dev.Options{Shards: 2, Workload: twoNearRegions()}).ManifestPath())
 	restore := []string{"restore", "--from", url, "--addr", w.addrIn(usWest)}
@@ -71,7 +71,7 @@ func TestAWholeRestoreKeepsClientsAway(t *testing.T) {
 	w.awaitVerdict(false, "A whole restore has not finished")
 	w.expectTool(false, "had yet to fill it", "export", "--addr", w.addrIn(usWest), "--match", key)
 	amid := "file://" + t.TempDir()
-	w.expectTool(true, "has every write", "backup", "create", "--to", amid, "--addr", w.addrIn(usWest))
+	w.expectTool(true, "has every write", "backup", "create", "--no-encrypt", "--to", amid, "--addr", w.addrIn(usWest))
 	w.expectTool(false, "was itself being filled", "restore", "--from", amid, "--addr", old.addrIn(usWest), "--match", "*", "--other-cluster")
 	w.awaitPage(usWest, "/servingz", "is being restored")
 	w.awaitPage(usWest, "/servingz/anywhere", "serving\n") // or no Service would lead the next run to a gateway

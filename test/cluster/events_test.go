@@ -207,7 +207,7 @@ func TestRestoringOrErasingAUserLeavesSendsAlone(t *testing.T) {
 		})
 		w.expectAll(usWest, "strong", times, "{bob}")
 	}
-	create := []string{"backup", "create", "--to", url, "--addr", w.addrIn(usWest)}
+	create := []string{"backup", "create", "--no-encrypt", "--to", url, "--addr", w.addrIn(usWest)}
 	w.expectTool(true, "has every write", create...)
 	pay()
 	expectPaid(1)

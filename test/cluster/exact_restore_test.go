@@ -27,7 +27,7 @@ func TestAResumedRestoreKeepsHomesAndPinsAndNoErasedUser(t *testing.T) {
 		old.surely(usWest, []any{"HS.MOVE", tag, usEast, "PIN"}[:3+strings.Count(place, "1")]...)
 	}
 	create := func() {
-		old.expectTool(true, "has every write", "backup", "create", "--to", url, "--addr", old.addrIn(usWest))
+		old.expectTool(true, "has every write", "backup", "create", "--no-encrypt", "--to", url, "--addr", old.addrIn(usWest))
 	}
 	order := []any{"HS.DO", "{late}", "ONCE", "order", "RUN", 2, "INCR", "{late}"}
 	old.surely(usWest, order...)
@@ -69,9 +69,9 @@ func TestUsersAreRestoredOverASlowLink(t *testing.T) {
 		_, _ = random.Read(value)
 		w.surely(usWest, "SET", fmt.Sprint("{ann}", i), value)
 	}
-	w.expectTool(true, "has every write", "backup", "create", "--to", url, "--addr", w.addrIn(usWest))
+	w.expectTool(true, "has every write", "backup", "create", "--no-encrypt", "--to", url, "--addr", w.addrIn(usWest))
 	w.fault("cap", usWest, usEast, "1MB")
-	w.expectTool(true, "Restored 60 keys", "restore", "--from", url, "--addr", w.addrIn(usWest), "--partition", "ann", "--replace")
+	w.expectTool(true, "Restored 60 keys", "restore", "--from", url, "--addr", w.addrIn(usWest), "--partition", "ann", "--at", "latest", "--replace")
 }
 
 func TestNobodyReadsAUserWhoIsHalfRestored(t *testing.T) {
@@ -89,10 +89,10 @@ func TestNobodyReadsAUserWhoIsHalfRestored(t *testing.T) {
 		}
 	}
 	fill("right")
-	w.expectTool(true, "has every write", "backup", "create", "--to", url, "--addr", w.addrIn(usWest))
+	w.expectTool(true, "has every write", "backup", "create", "--no-encrypt", "--to", url, "--addr", w.addrIn(usWest))
 	fill("wrong")
 	all := func(value string) string { return "[" + strings.Repeat(" "+value, len(sample)-1)[1:] + "]" }
-	restore := []string{"restore", "--from", url, "--addr", w.addrIn(usWest), "--partition", "ann", "--replace"}
+	restore := []string{"restore", "--from", url, "--addr", w.addrIn(usWest), "--partition", "ann", "--at", "latest", "--replace"}
 
 	var done atomic.Bool
 	var reading sync.WaitGroup
@@ -128,7 +128,7 @@ func TestNobodyReadsAUserWhoIsHalfRestored(t *testing.T) {
 func TestARestoreLiftsAFenceAlthoughItsKeysHaveExpired(t *testing.T) {
 	url := "file://" + filepath.Join(t.TempDir(), "backups")
 	w := startWith(t, dev.Options{Shards: 1, Workload: twoNearRegions()})
-	create := []string{"backup", "create", "--to", url, "--addr", w.addrIn(usWest)}
+	create := []string{"backup", "create", "--no-encrypt", "--to", url, "--addr", w.addrIn(usWest)}
 	w.surely(usWest, "SET", "balance:{ann}", 100)
 	w.expectTool(true, "has every write", create...)
 	var moment time.Time
@@ -157,7 +157,7 @@ func TestAnotherClustersErasureNeitherCountsHereNorOutdatesOurs(t *testing.T) {
 	theirs, ours := "file://"+filepath.Join(t.TempDir(), "backups"), "file://"+filepath.Join(t.TempDir(), "backups")
 	order := []any{"HS.DO", "{ann}", "ONCE", "order", "RUN", 3, "SET", "order:{ann}", "tulips"}
 	w.surely(usWest, order...)
-	w.expectTool(true, "has every write", "backup", "create", "--to", ours, "--addr", w.addrIn(usWest))
+	w.expectTool(true, "has every write", "backup", "create", "--no-encrypt", "--to", ours, "--addr", w.addrIn(usWest))
 	w.surely(usWest, "DEL", "order:{ann}")
 
 	old.surely(usWest, "HS.ERASE", "{ann}")
@@ -165,7 +165,7 @@ func TestAnotherClustersErasureNeitherCountsHereNorOutdatesOurs(t *testing.T) {
 	wish := []any{"HS.DO", "{ann}", "ONCE", "wish", "RUN", 3, "APPEND", "wishes:{ann}", "kettle"}
 	old.surely(usWest, wish...)
 	old.surely(usWest, "SET", "wishes:{bob}", "teapot")
-	old.expectTool(true, "has every write", "backup", "create", "--to", theirs, "--addr", old.addrIn(usWest))
+	old.expectTool(true, "has every write", "backup", "create", "--no-encrypt", "--to", theirs, "--addr", old.addrIn(usWest))
 	wishes := []string{"restore", "--from", theirs, "--addr", w.addrIn(usWest), "--other-cluster", "--break-sends", "--match", "wishes:*", "--replace"}
 	w.expectTool(true, "Restored 2 keys", wishes...)
 	for _, repeat := range [][]any{order, wish} {
@@ -194,7 +194,7 @@ func TestACatchUpRestoresAUserWhoWasErasedAgainInTheOtherCluster(t *testing.T) {
 			old.surely(usWest, "HS.ERASE", user)
 			old.surely(usWest, "SET", key+user, "tulips")
 		}
-		old.expectTool(true, "has every write", "backup", "create", "--to", url, "--addr", old.addrIn(usWest))
+		old.expectTool(true, "has every write", "backup", "create", "--no-encrypt", "--to", url, "--addr", old.addrIn(usWest))
 	}
 	comeBack("address:")
 	w.expectTool(true, "Restored 2 keys", "restore", "--from", url, "--addr", w.addrIn(usWest))
@@ -229,8 +229,8 @@ func TestRestoringOneUserKeepsTheTotalOfTheirSends(t *testing.T) {
 	}
 	pay("{ann}", "first")
 	w.awaitText("[-5][5][<nil>]", balances)
-	w.expectTool(true, "has every write", "backup", "create", "--to", url, "--addr", w.addrIn(usWest))
-	restore := []string{"restore", "--from", url, "--addr", w.addrIn(usWest), "--replace"}
+	w.expectTool(true, "has every write", "backup", "create", "--no-encrypt", "--to", url, "--addr", w.addrIn(usWest))
+	restore := []string{"restore", "--from", url, "--addr", w.addrIn(usWest), "--at", "latest", "--replace"}
 	w.expectTool(true, "of 2 partitions", append(restore, "--partition", "ann", "--partition", "bob")...)
 
 	pay("{ann}", "second")

@@ -35,7 +35,7 @@ func TestBehindAGatewayOnlyAClusterThatWasUsedIsRefused(t *testing.T) {
 	old := startWith(t, dev.Options{Shards: 1, Workload: twoNearRegions()})
 	old.surely(usWest, "HS.DO", "{ann}", "ONCE", "order", "RUN", 3, "DECRBY", "{ann}", 5, 4, "HS.SEND", "INCRBY", "{bob}", 5)
 	old.awaitText("[5]", func() string { return old.strongly(usWest, "{bob}", []any{"GET", "{bob}"}) })
-	old.expectTool(true, "has every write", "backup", "create", "--to", url, "--addr", old.addrIn(usWest))
+	old.expectTool(true, "has every write", "backup", "create", "--no-encrypt", "--to", url, "--addr", old.addrIn(usWest))
 	old.surely(usWest, "DEL", "{ann}", "{bob}")
 	old.awaitText("0", func() string { return fmt.Sprint(old.do(usWest, "DBSIZE").Val()) })
 	b, err := bucket.Open(url)

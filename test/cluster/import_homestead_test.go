@@ -25,7 +25,7 @@ func TestAnImportFromHomesteadTakesWaitingSendsAndOnceIDs(t *testing.T) {
 	}
 	url := "file://" + t.TempDir()
 	old.surely(usWest, "SET", "{eve}", "ticket")
-	old.expectTool(true, "has every write", "backup", "create", "--to", url, "--addr", old.addr(usWest))
+	old.expectTool(true, "has every write", "backup", "create", "--no-encrypt", "--to", url, "--addr", old.addr(usWest))
 	old.surely(usWest, "HS.DO", "{eve}", "ONCE", "gift", "RUN", 2, "DEL", "{eve}", 4, "HS.SEND", "SET", "{friend}", "ticket")
 	old.surely(usWest, order...)
 	old.surely(usWest, "HS.DO", "cart:42", "ONCE", "add", "RUN", 2, "INCR", "cart:42")

@@ -25,7 +25,7 @@ func TestARestoreThatWasTakenForStoppedOverwritesNothing(t *testing.T) {
 	for i := range 3 { // so that one user is fenced
 		old.surely(usWest, "SET", fmt.Sprint("{large}", i), noise.Of("large", 90_000))
 	}
-	old.expectTool(true, "has every write", "backup", "create", "--to", url, "--addr", old.addrIn(usWest))
+	old.expectTool(true, "has every write", "backup", "create", "--no-encrypt", "--to", url, "--addr", old.addrIn(usWest))
 
 	w := open(t, devtest.Start(t, dev.Options{Shards: 1, Workload: twoNearRegions()}).ManifestPath())
 	restore := []string{"restore", "--from", url, "--addr", w.addrIn(usWest), "--parallel", "1"}

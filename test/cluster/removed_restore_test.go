@@ -10,7 +10,7 @@ import (
 func TestARemovedRegionsUsersAreRestoredToItsHeir(t *testing.T) {
 	url := "file://" + t.TempDir()
 	old := startWith(t, dev.Options{Shards: 1})
-	create := []string{"backup", "create", "--to", url, "--addr", old.addrIn(usWest)}
+	create := []string{"backup", "create", "--no-encrypt", "--to", url, "--addr", old.addrIn(usWest)}
 	old.surely(usWest, "SET", "{ann}", 1)
 	old.surely(usWest, "HS.MOVE", "{ann}", euNorth, "PIN")
 	old.expectTool(true, "has every write", create...)

@@ -32,9 +32,9 @@ func TestARestoreThatCannotKeepClientsAwayIsRefused(t *testing.T) {
 
 	restore := []string{"restore", "--from", url, "--addr", w.addrIn(usWest)}
 	w.expectTool(false, "finish-upgrade` first", restore...)
-	w.expectTool(false, "finish-upgrade` first, or add --break-sends", append(restore, "--partition", "small", "--replace")...)
+	w.expectTool(false, "finish-upgrade` first, or add --break-sends", append(restore, "--partition", "small", "--at", "latest", "--replace")...)
 	w.expectAll(usWest, "strong", 2, "{small}0")
-	w.expectTool(false, "left 2 partitions alone", append(restore, "--match", "*", "--replace", "--break-sends")...)
+	w.expectTool(false, "left 2 partitions alone", append(restore, "--match", "*", "--at", "latest", "--replace", "--break-sends")...)
 	w.expectAll(usWest, "strong", 1, "{small}0", "{small}1")
 	w.expectAll(usWest, "strong", 2, "{grown}0", "{large}0")
 	w.awaitText("24002", func() string { return fmt.Sprint(w.do(usWest, "DBSIZE").Val()) })

@@ -24,7 +24,7 @@ with real(shards=2, regions=("west", "east")) as c:
     for region in c.regions:
         threading.Thread(target=write, args=(region,), daemon=True).start()
     for turn in range(7):
-        earlier = [subprocess.Popen([c.binary, "backup", "create", "--to", f"file://{c.dir}/backup{turn}-{i}", "--addr", c.addr("west-1")],
+        earlier = [subprocess.Popen([c.binary, "backup", "create", "--no-encrypt", "--to", f"file://{c.dir}/backup{turn}-{i}", "--addr", c.addr("west-1")],
                                     stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) for i in range(20)]
         need(not any(p.wait() for p in earlier), "the trial is void: no first backup")
         time.sleep(3)
@@ -34,7 +34,7 @@ with real(shards=2, regions=("west", "east")) as c:
                 clocks(3600)
                 step = time.time()
             url = f"file://{c.dir}/backup{turn}-{i}"
-            runs.append((url, time.time(), subprocess.Popen([c.binary, "backup", "create", "--to", url, "--addr", c.addr(["west-1", "east-1"][i % 2])],
+            runs.append((url, time.time(), subprocess.Popen([c.binary, "backup", "create", "--no-encrypt", "--to", url, "--addr", c.addr(["west-1", "east-1"][i % 2])],
                                                             stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, text=True)))
             time.sleep(0.3)
         time.sleep(8), clocks(0)

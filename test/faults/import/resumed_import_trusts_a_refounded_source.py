@@ -10,7 +10,7 @@ with real(shards=2, regions=("west", "east"), port=15200) as target:
     with real(shards=1, regions=("west", "east")) as source:
         keys, url, saved = [f"order:{{{i}}}" for i in range(1000)], f"file://{notes.name}/backup", 1000 if control else 700
         source.conn("west-1").load(("SET", key, "paid") for key in keys[:saved])
-        need(source.run("west-1", "backup", "create", "--to", url)[0] == 0, "the trial is void: no backup")
+        need(source.run("west-1", "backup", "create", "--no-encrypt", "--to", url)[0] == 0, "the trial is void: no backup")
         source.conn("west-1").load(("SET", key, "paid") for key in keys[saved:])
         words = ["import", "--from", "redis://" + source.addr("west-1"), "--addr", target.addr("west-1"), "--follow"]
         begin = lambda: subprocess.Popen([target.binary, *words], cwd=target.dir, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)

@@ -10,7 +10,7 @@ def given_up_while_verifying():
     with s3() as (_, url):
         with real(shards=1, regions=("west", "east")) as c:
             c.conn("west-1").load(("SET", "coupon:{%s}" % u, 100) for u in ["ann", *range(30000)])
-            need((made := c.run("west-1", "backup", "create", "--to", url))[0] == 0, f"the trial is void: {made}")
+            need((made := c.run("west-1", "backup", "create", "--no-encrypt", "--to", url))[0] == 0, f"the trial is void: {made}")
         url = url.replace(":15000", f":{relay(15000, lambda data: data, 0.075)}")
         with real(shards=1, regions=("west", "east")) as c:
             conn = c.conn("west-1")

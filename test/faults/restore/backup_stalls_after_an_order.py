@@ -45,7 +45,7 @@ with site(prepare, regions=("west", "east"), shards=1) as c:
     say("after", took or "over 60", "s the backup has", backed_up.said), print(c.status(door)[1])
     if not took:
         try:
-            say(subprocess.run([c.binary, "backup", "create", "--to", url, "--addr", c.addr(door)], capture_output=True, text=True, timeout=15))
+            say(subprocess.run([c.binary, "backup", "create", "--no-encrypt", "--to", url, "--addr", c.addr(door)], capture_output=True, text=True, timeout=15))
         except subprocess.TimeoutExpired as error:
             say("`backup create` hangs too:", error.stdout, error.stderr)
     need(took, "FAIL: the backup does not go on")

@@ -19,16 +19,16 @@ def trial(binary, folder, west, east, fault, mend):
 
     url, conn = f"file://{folder}/backup", Conn(east)
     conn.load([("SET", "old:{us-east/u0}", 1)])
-    need(run("backup", "create", "--to", url, "--addr", west) == 0, "the trial is void")
+    need(run("backup", "create", "--no-encrypt", "--to", url, "--addr", west) == 0, "the trial is void")
     fault(), time.sleep(5)
     conn.load(("SET", key, "kettle") for key in keys)
     time.sleep(5)
     print("100 orders were confirmed 5 s before", time.strftime("%T", time.gmtime()))
-    if run("backup", "create", "--to", url, "--addr", west):
+    if run("backup", "create", "--no-encrypt", "--to", url, "--addr", west):
         sys.exit(0 if error else "the trial is void")
     mend(), time.sleep(5)
     conn.load(("DEL", key) for key in keys)
-    run("restore", "--from", url, "--match", "*", "--replace", "--addr", east)
+    run("restore", "--from", url, "--match", "*", "--at", "latest", "--replace", "--addr", east)
     time.sleep(3)
     back = until_answered(lambda: conn("EXISTS", *keys), 20, "no read")
     print(back, "of 100 orders came back")

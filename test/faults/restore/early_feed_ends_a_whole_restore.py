@@ -8,7 +8,7 @@ from lib.valkey import relay
 with s3() as (_, url):
     with real(shards=2, regions=("west", "east")) as c:
         c.conn("west-1").load(("SET", "balance:{%s}" % u, 100) for u in ["ann", *range(500)])
-        need(c.run("west-1", "backup", "create", "--to", url)[0] == 0, "the trial is void: no backup")
+        need(c.run("west-1", "backup", "create", "--no-encrypt", "--to", url)[0] == 0, "the trial is void: no backup")
     url = url.replace(":15000", f":{relay(15000, lambda data: data, 0.075)}")
     with real(shards=1, regions=("west", "east")) as c:
         conn = c.conn("west-1")

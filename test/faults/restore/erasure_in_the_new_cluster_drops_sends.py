@@ -13,7 +13,7 @@ with tempfile.TemporaryDirectory() as backup:
         def pay(conn):
             while not done.is_set():
                 conn.do(ANN, ("INCR", ANN), ("HS.SEND", "INCR", BOB))
-        back_up = lambda: need(tool(c, "backup", "create", "--to", url, "--addr", c.nodes()[0]["addr"]).returncode == 0, "the trial is void: no backup")
+        back_up = lambda: need(tool(c, "backup", "create", "--no-encrypt", "--to", url, "--addr", c.nodes()[0]["addr"]).returncode == 0, "the trial is void: no backup")
         back_up()
         (payer := threading.Thread(target=pay, args=(c.conn("us-west"),))).start()
         time.sleep(2)

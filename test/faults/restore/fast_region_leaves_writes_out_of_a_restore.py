@@ -18,9 +18,9 @@ with cluster("--shards", "2") as c:
     url, conn, lost = f"file://{c.dir}/backup", c.conn("us-west"), 0
     for user in ("us-west/u%d" % i for i in range(5)):
         conn.load([("SET", cart := "cart:{%s}" % user, "kettle")])
-        insist("backup", "create", "--to", url)
+        insist("backup", "create", "--no-encrypt", "--to", url)
         conn.load([("DEL", cart)])
-        print(run("restore", "--from", url, "--partition", user, "--replace").strip())
+        print(run("restore", "--from", url, "--partition", user, "--at", "latest", "--replace").strip())
         lost += until_answered(lambda: conn("GET", cart), 20, "no read") != "kettle"
     print(lost, "of 5 carts did not come back")
     sys.exit(lost > 0)

@@ -5,11 +5,11 @@ from lib.backups import *
 
 with real(shards=1, regions=("west", "east")) as c:
     url, keys = f"file://{c.dir}/backups", [f"offer:{{west/seller}}:{i}" for i in range(40_000)]
-    words = "restore", "--from", url, "--addr", c.addr("west-1"), "--partition", "west/seller", "--match", "offer:*", "--replace"
+    words = "restore", "--from", url, "--addr", c.addr("west-1"), "--partition", "west/seller", "--match", "offer:*", "--at", "latest", "--replace"
     end = int(time.time()) + 25
     c.conn("west-1").load((("SET", key, "x" * 200, "EXAT", end + 3600 * control) for key in keys), 500)
     ask(c, "west-1", "SET", "balance:{west/seller}", 100)
-    need(c.run("west-1", "backup", "create", "--to", url)[0] == 0, "the trial is void: no backup")
+    need(c.run("west-1", "backup", "create", "--no-encrypt", "--to", url)[0] == 0, "the trial is void: no backup")
     balance = lambda: c.conn("west-1")("GET", "balance:{west/seller}")
     with subprocess.Popen([c.binary, *words]) as first:
         c.wait(lambda: "being restored" in balance(), 20)

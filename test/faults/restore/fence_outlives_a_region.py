@@ -6,9 +6,9 @@ with real(shards=1) as c:
     url, keys = f"file://{c.dir}/backups", [f"order:{{west/seller}}:{i}" for i in range(60_000)]
     fill = lambda value: c.conn("west-1").load((("SET", key, value * 40) for key in keys), 500)
     read = lambda at: reply if isinstance(reply := c.conn(at)("MGET", *keys[::1000]), Error) else set(reply)
-    restore = lambda: subprocess.Popen([c.binary, "restore", "--from", url, "--addr", c.addr("west-1"), "--partition", "west/seller", "--replace"])
+    restore = lambda: subprocess.Popen([c.binary, "restore", "--from", url, "--addr", c.addr("west-1"), "--partition", "west/seller", "--at", "latest", "--replace"])
     fill("right")
-    need(c.run("west-1", "backup", "create", "--to", url)[0] == 0, "the trial is void: no backup")
+    need(c.run("west-1", "backup", "create", "--no-encrypt", "--to", url)[0] == 0, "the trial is void: no backup")
     fill("wrong")
     with restore() as first:
         c.wait(lambda: ask(c, "west-1", "DBSIZE") < len(keys), 60)

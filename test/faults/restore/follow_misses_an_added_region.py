@@ -7,7 +7,7 @@ with tempfile.TemporaryDirectory() as folder:
     url = "file://" + folder
     with real(shards=1) as old:
         def follow():
-            process = subprocess.Popen([old.binary, "backup", "create", "--to", url, "--addr", old.addr("west-1"), "--follow"], stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+            process = subprocess.Popen([old.binary, "backup", "create", "--no-encrypt", "--to", url, "--addr", old.addr("west-1"), "--follow"], stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
             need(any("follows the changes" in line for line in process.stdout), "the trial is void: the backup never followed")
             return process
         follower = follow()

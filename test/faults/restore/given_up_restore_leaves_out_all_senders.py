@@ -14,7 +14,7 @@ with tempfile.TemporaryDirectory() as folder:
         c.conn("west-1").load(("INCRBY", sellers[i % 20], 30) if control else ("HS.DO", b, "RUN", 4, "HS.SEND", "INCRBY", sellers[i % 20], 30) for i, b in enumerate(buyers))
         need(c.wait(lambda: total(c) == 20_000, 20), "the trial is void: the sends did not arrive")
         time.sleep(3)
-        need(c.run("west-1", "backup", "create", "--to", url)[0] == 0, "the trial is void: no backup")
+        need(c.run("west-1", "backup", "create", "--no-encrypt", "--to", url)[0] == 0, "the trial is void: no backup")
     with real(shards=2, regions=("west", "east")) as c:
         restore = lambda *more: print(said(tool(c, "restore", "--from", url, "--addr", c.addr("west-1"), *more)))
         restore("--shards", "0")

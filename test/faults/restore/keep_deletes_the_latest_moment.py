@@ -5,7 +5,7 @@ from lib.backups import *
 with real(shards=2) as c:
     url = f"file://{c.dir}/backups"
     ask(c, "west-1", "SET", "cart:{ann}", "kettle")
-    words = [c.binary, "backup", "create", "--to", url, "--addr", c.addr("west-1"), "--follow", "--every", "3s", "--keep", "6s", "--shards"]
+    words = [c.binary, "backup", "create", "--no-encrypt", "--to", url, "--addr", c.addr("west-1"), "--follow", "--every", "3s", "--keep", "6s", "--shards"]
     followers = [subprocess.Popen([*words, shard], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) for shard in "01"]
     try:
         need(c.wait(lambda: "kettle" in tool(c, "export", "--from", url).stdout, 20), "the trial is void: no backup")

@@ -8,7 +8,7 @@ with tempfile.TemporaryDirectory() as folder, real(shards=1, regions=("west", "e
     url, new = f"file://{folder}", old if control else new
     old.conn("west-1").load((("SET", f"order:{{ann}}:{i}", noise(200)) for i in range(60000)), 1000)
     time.sleep(3)
-    need(old.run("west-1", "backup", "create", "--to", url)[0] == 0, "the trial is void: no backup")
+    need(old.run("west-1", "backup", "create", "--no-encrypt", "--to", url)[0] == 0, "the trial is void: no backup")
     words = ["restore", "--from", url, "--addr", new.addr("west-1"), "--partition", "ann", "--other-cluster", "--replace"]
     read = lambda: new.conn("west-1")("GET", "order:{ann}:1")
     with subprocess.Popen([new.binary, *words], stderr=subprocess.DEVNULL) as first:

@@ -8,7 +8,7 @@ with tempfile.TemporaryDirectory() as folder, real(shards=1, regions=("west", "e
     url, money = f"file://{folder}", lambda c: [int(ask(c, "west-1", "MGET", f"wallet:{{{u}}}")[0] or 0) for u in ("ann", "bob")]
     old.conn("west-1").load((("SET", f"order:{{ann}}:{i}", noise(200)) for i in range(30000)), 1000)
     ask(old, "west-1", "SET", "wallet:{ann}", 100), time.sleep(3)
-    need(old.run("west-1", "backup", "create", "--to", url)[0] == 0, "the trial is void: no backup")
+    need(old.run("west-1", "backup", "create", "--no-encrypt", "--to", url)[0] == 0, "the trial is void: no backup")
     ask(old, "west-1", "HS.DO", "{ann}", "RUN", 3, "DECRBY", "wallet:{ann}", 30, 4, "HS.SEND", "INCRBY", "wallet:{bob}", 30), time.sleep(3)
     os.chdir(new.dir)
     need((moved := tool(new, "import", "--from", "redis://" + old.addr("west-1"), "--addr", new.addr("west-1"), "--keys-only")).returncode == 0, said(moved))

@@ -8,11 +8,11 @@ with real(shards=1, regions=("west", "east")) as c:
     url, ports = f"file://{c.dir}/backups", {c.port(n) + more for n in c.names() for more in (0, 10_000)}
     read = lambda: ask(c, "west-1", "HS.DO", "{west/ann}", "READ", "strong", "RUN", 3, "MGET", "balance:{west/ann}", "order:{west/ann}")[1][0]
     ask(c, "west-1", "MSET", "photo:{west/ann}", "x" * 150_000, "balance:{west/ann}", 100)
-    need(c.run("west-1", "backup", "create", "--to", url)[0] == 0, "the trial is void: no backup")
+    need(c.run("west-1", "backup", "create", "--no-encrypt", "--to", url)[0] == 0, "the trial is void: no backup")
     ask(c, "west-1", "SET", "balance:{west/ann}", "mistake")
 
     nft(f"table inet cut {{ chain arriving {{ type filter hook input priority 0; tcp dport {ports} meta length > 8000 counter drop; }}; }}")
-    with subprocess.Popen([c.binary, "restore", "--from", url, "--addr", c.addr("west-1"), "--partition", "west/ann", "--replace"]) as restore:
+    with subprocess.Popen([c.binary, "restore", "--from", url, "--addr", c.addr("west-1"), "--partition", "west/ann", "--at", "latest", "--replace"]) as restore:
         need(c.wait(lambda: "packets 0 " not in nft("list table inet cut"), 30), "the trial is void: the restore sent nothing")
         nft(f"add rule inet cut arriving tcp dport {ports} drop; add rule inet cut arriving tcp sport {ports} drop")
         time.sleep(1 if control else 15)

@@ -6,7 +6,7 @@ import glob
 with tempfile.TemporaryDirectory() as folder:
     url = "file://" + folder
     with real(shards=1) as old:
-        create = lambda: need(old.run("west-1", "backup", "create", "--to", url)[0] == 0, "the trial is void: no backup")
+        create = lambda: need(old.run("west-1", "backup", "create", "--no-encrypt", "--to", url)[0] == 0, "the trial is void: no backup")
         ask(old, "west-1", "SET", "card:{ann}", "secret")
         create()
         moment = now()

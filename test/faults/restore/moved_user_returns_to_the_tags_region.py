@@ -10,7 +10,7 @@ with tempfile.TemporaryDirectory() as folder:
         for user in users:
             ask(old, "west-1", "SET", f"cart:{{{user}}}", "kettle")
             ask(old, "eu-1", "HS.MOVE", f"{{{user}}}", "eu")
-        need(old.run("west-1", "backup", "create", "--to", url)[0] == 0, "the trial is void: no backup")
+        need(old.run("west-1", "backup", "create", "--no-encrypt", "--to", url)[0] == 0, "the trial is void: no backup")
         need(set(homes(old)) == {"eu"}, "the trial is void: the users did not move")
     with real(shards=2) as new:
         print("the backup has their homes in", {json.loads(line)["home"] for line in tool(new, "export", "--from", url).stdout.splitlines()})

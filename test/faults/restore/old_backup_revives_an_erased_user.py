@@ -6,9 +6,9 @@ with tempfile.TemporaryDirectory() as folder:
     url = f"file://{folder}"
     with real(regions=("west", "east"), shards=2) as old:
         ask(old, "west-1", "SET", "address:{ann}", "secret")
-        need(old.run("west-1", "backup", "create", "--to", url)[0] == 0, "the trial is void: no backup")
+        need(old.run("west-1", "backup", "create", "--no-encrypt", "--to", url)[0] == 0, "the trial is void: no backup")
         ask(old, "west-1", "HS.ERASE", "{ann}")
-        need(not control or old.run("west-1", "backup", "create", "--to", url)[0] == 0, "the trial is void: no second backup")
+        need(not control or old.run("west-1", "backup", "create", "--no-encrypt", "--to", url)[0] == 0, "the trial is void: no second backup")
     with real(regions=("west", "east"), shards=2) as new:
         done = tool(new, "restore", "--from", url, "--addr", new.addr("west-1"))
         need(done.returncode == 0, f"the trial is void: {said(done)}")

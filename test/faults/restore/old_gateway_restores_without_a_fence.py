@@ -19,8 +19,8 @@ with tempfile.TemporaryDirectory() as folder, real("0afbe02d", regions=("west", 
     conn = c.conn("west-1")
     conn.load(("SET", "order:{west/ann}:%d" % i, "kettle") for i in range(40_000))
     ask(c, "west-1", "SET", key, 100)
-    need(c.run("west-1", "backup", "create", "--to", url)[0] == 0, "the trial is void: no backup")
-    restore = subprocess.Popen([new, "restore", "--from", url, "--addr", c.addr("door"), "--partition", "west/ann", "--replace"])
+    need(c.run("west-1", "backup", "create", "--no-encrypt", "--to", url)[0] == 0, "the trial is void: no backup")
+    restore = subprocess.Popen([new, "restore", "--from", url, "--addr", c.addr("door"), "--partition", "west/ann", "--at", "latest", "--replace"])
     missing, refused, deposits = 0, 0, []
     while restore.poll() is None:
         reply = conn.do(key, ("GET", key), options=("READ", "strong"))

@@ -8,7 +8,7 @@ with tempfile.TemporaryDirectory() as folder:
     url, keys = f"file://{folder}", ["order:{%s}" % u for u in range(400)]
     with real(shards=4, regions=("west", "east")) as c:
         c.conn("west-1").load(("SET", key, "paid") for key in keys)
-        need(c.run("west-1", "backup", "create", "--to", url)[0] == 0, "the trial is void: no backup")
+        need(c.run("west-1", "backup", "create", "--no-encrypt", "--to", url)[0] == 0, "the trial is void: no backup")
     with real(shards=2, size=6, regions=("west", "east")) as c:
         restore = lambda *more: tool(c, "restore", "--from", url, "--addr", c.addr("west-1"), *more)
         print(said(restore("--shards", "0-2")))

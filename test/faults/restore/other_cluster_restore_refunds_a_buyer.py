@@ -11,9 +11,9 @@ with tempfile.TemporaryDirectory() as folder, real(shards=1, regions=("west", "e
         ask(old, "west-1", "HS.DO", "{ann}", "ONCE", f"pay-{n}", "RUN", 3, "DECRBY", "balance:{ann}", n, 4, "HS.SEND", "INCRBY", "balance:{bob}", n)
         need(old.wait(lambda: sum(balances(old)) == 100, 20), "the trial is void: the send did not arrive")
         time.sleep(3)
-        need(old.run("west-1", "backup", "create", "--to", url)[0] == 0, "the trial is void: no backup")
+        need(old.run("west-1", "backup", "create", "--no-encrypt", "--to", url)[0] == 0, "the trial is void: no backup")
     ask(old, "west-1", "SET", "balance:{ann}", 100)
-    need(old.run("west-1", "backup", "create", "--to", url)[0] == 0, "the trial is void: no backup")
+    need(old.run("west-1", "backup", "create", "--no-encrypt", "--to", url)[0] == 0, "the trial is void: no backup")
     for n in 10, 30:
         if n == (10 if "--first" in sys.argv else 30):
             moment = now()

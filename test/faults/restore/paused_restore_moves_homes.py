@@ -10,7 +10,7 @@ with tempfile.TemporaryDirectory() as folder:
     with real(shards=1, regions=("west", "east", "eu")) as c:
         c.conn("east-1").load(("SET", key, 1) for key in keys)
         c.conn("east-1").load(("HS.MOVE", key, "east", "PIN") for key in keys)
-        need(c.run("west-1", "backup", "create", "--to", url)[0] == 0, "the trial is void: no backup")
+        need(c.run("west-1", "backup", "create", "--no-encrypt", "--to", url)[0] == 0, "the trial is void: no backup")
     with real(shards=1, regions=("west", "east", "eu")) as c:
         restore, conn = ["restore", "--from", url, "--addr", c.addr("west-1")], c.conn("west-1")
         need(c.run("east-1", "drain")[0] == 0 and c.wait(lambda: "drained" in str(c.conn("west-1")("HS.MOVE", f"probe{time.time()}", "east")), 30), "the trial is void: east was not drained")

@@ -15,7 +15,7 @@ with tempfile.TemporaryDirectory() as folder:
             time.sleep(15)
             c.conn("west-1").load(("SET", "cart:{u%d}" % i, hours) for i in range(100))
             for _ in range(2):
-                run = subprocess.Popen([c.binary, "backup", "create", "--every", "1h", "--to", url, "--addr", c.addr("west-1")], stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+                run = subprocess.Popen([c.binary, "backup", "create", "--no-encrypt", "--every", "1h", "--to", url, "--addr", c.addr("west-1")], stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
                 time.sleep(0.005), set_clock(run.pid, 3600 * hours)
                 need(end := re.search(r"up to (\S+Z)", text := run.communicate(timeout=60)[0]), "the trial is void: " + text)
                 moment = moment or end

@@ -11,7 +11,7 @@ with tempfile.TemporaryDirectory() as folder, real(regions=("west", "east", "eu"
     homes = lambda c: {u: (h["region"], h["pinned"]) for u in ("pinned", "plain") for h in [c.conn("east-1").home(f"{{{u}}}")]}
     before = homes(c)
     need(before == {"pinned": ("east", 1), "plain": ("east", 0)}, f"the trial is void: {before}")
-    need(tool(c, "backup", "create", "--to", url, "--addr", c.addr("west-1")).returncode == 0, "the trial is void: no backup")
+    need(tool(c, "backup", "create", "--no-encrypt", "--to", url, "--addr", c.addr("west-1")).returncode == 0, "the trial is void: no backup")
     exported = {json.loads(line)["home"] for line in tool(c, "export", "--from", url).stdout.splitlines()}
     with real(regions=("west", "east", "asia"), shards=2, port=15200) as new:
         print(said(tool(c, "restore", "--from", url, "--addr", new.addr("west-1"))))

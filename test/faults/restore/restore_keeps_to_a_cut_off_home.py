@@ -8,9 +8,9 @@ KEY = "cart:{us-west/ann}"
 with cluster("--shards", "1", "--memory", "128MiB") as c:
     url, east = f"file://{c.dir}/backup", c.nodes("us-east")[0]["addr"]
     c.conn("us-west").load([("SET", KEY, "kettle")])
-    need(tool(c, "backup", "create", "--to", url, "--addr", east).returncode == 0, "the trial is void: no backup")
+    need(tool(c, "backup", "create", "--no-encrypt", "--to", url, "--addr", east).returncode == 0, "the trial is void: no backup")
     c.fault("kill" if control else "cut", "us-west"), time.sleep(5)
     c.conn("us-east").load([("DEL", KEY)])
-    done, ms = timed_ms(lambda: tool(c, "restore", "--from", url, "--addr", east, "--partition", KEY, "--replace", timeout=200))
+    done, ms = timed_ms(lambda: tool(c, "restore", "--from", url, "--addr", east, "--partition", KEY, "--at", "latest", "--replace", timeout=200))
     print(f"after {ms / 1000:.0f} s,", said(done))
     sys.exit(until_answered(lambda: c.conn("us-east")("GET", KEY), 10, "the trial is void") != "kettle")

@@ -7,9 +7,9 @@ from lib.backups import *
 with real(shards=3) as c:
     url, key = f"file://{c.dir}/backups", "balance:{eu/seller}"
     c.conn("eu-1").load([("SET", key, 100), *(("SET", f"offer:{{eu/seller}}:{i}", "x" * 200) for i in range(40_000))], 500)
-    need(c.run("west-1", "backup", "create", "--to", url)[0] == 0, "the trial is void: no backup")
+    need(c.run("west-1", "backup", "create", "--no-encrypt", "--to", url)[0] == 0, "the trial is void: no backup")
     balance = lambda: c.conn("west-1").do(key, ("GET", key), options=("READ", "bounded"))
-    run = subprocess.Popen([c.binary, "restore", "--from", url, "--addr", c.addr("west-1"), "--match", "offer:*", "--replace"])
+    run = subprocess.Popen([c.binary, "restore", "--from", url, "--addr", c.addr("west-1"), "--match", "offer:*", "--at", "latest", "--replace"])
     try:
         need(c.wait(lambda: "being restored" in str(balance()), 20), "the trial is void: no fence was seen")
         for n in c.regions["eu"]:

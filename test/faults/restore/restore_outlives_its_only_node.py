@@ -6,7 +6,7 @@ with tempfile.TemporaryDirectory() as folder, real(shards=1, regions=("west", "e
     url, users = f"file://{folder}", 40_000
     with real(shards=1, regions=("west", "east")) as old:
         old.conn("west-1").load((("SET", f"{{west/{i}}}", 1) for i in range(users)), 500)
-        need(old.run("west-1", "backup", "create", "--to", url)[0] == 0, "the trial is void: no backup")
+        need(old.run("west-1", "backup", "create", "--no-encrypt", "--to", url)[0] == 0, "the trial is void: no backup")
     leader = c.node_at(int(ask(c, "west-1", "CLUSTER", "SLOTS")[0][2][1]))
     with subprocess.Popen([c.binary, "restore", "--from", url, "--addr", c.addr(leader)]) as restore:
         while restore.poll() is None and ask(c, leader, "DBSIZE") < 100:

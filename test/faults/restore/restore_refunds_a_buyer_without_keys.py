@@ -16,7 +16,7 @@ with tempfile.TemporaryDirectory() as folder, real(shards=1, regions=("west", "e
     if "--first" not in sys.argv:
         ask(old, "west-1", "SADD", "tickets:{ann}", "seat-6"), give("seat-6")
     time.sleep(3)
-    need(old.run("west-1", "backup", "create", "--to", url)[0] == 0, "the trial is void: no backup")
+    need(old.run("west-1", "backup", "create", "--no-encrypt", "--to", url)[0] == 0, "the trial is void: no backup")
     give("seat-7")
     os.chdir(new.dir)
     moved = tool(new, "import", "--from", "redis://" + old.addr("west-1"), "--addr", new.addr("west-1"))

@@ -16,7 +16,7 @@ with real(regions=("west", "east"), shards=1) as c:
     # The copy must be taken between the erasure's checkpoint and its purge. That is some seconds here, and hours on a large node.
     for i in range(5):
         time.sleep(5)
-        need(c.run("west-1", "backup", "create", "--to", f"{url}{i}")[0] == 0, "the trial is void: no backup")
+        need(c.run("west-1", "backup", "create", "--no-encrypt", "--to", f"{url}{i}")[0] == 0, "the trial is void: no backup")
     c.close()
     revived = 0
     for i in range(5):

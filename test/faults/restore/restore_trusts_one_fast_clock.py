@@ -14,10 +14,10 @@ with cluster("--shards", "2") as c:
     begin = lambda *words: subprocess.Popen([c.binary, *words, "--addr", node["addr"]], stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
     conn.load(("SET", key, "kettle", "EX", 3600) for key in keys)
     conn.load(("SET", "name:" + key[5:], "Ann") for key in keys)
-    need(begin("backup", "create", "--to", url).wait(60) == 0, "the trial is void")
+    need(begin("backup", "create", "--no-encrypt", "--to", url).wait(60) == 0, "the trial is void")
     c.fault("cut", "us-west")
     set_clock(node["pid"], 0 if "--control" in sys.argv else 7200), time.sleep(5)
-    restore = begin("restore", "--from", url, "--match", "*", "--replace")
+    restore = begin("restore", "--from", url, "--match", "*", "--at", "latest", "--replace")
     time.sleep(3), c.fault("heal")
     said = restore.communicate(timeout=90)[0]
     print(f"restore exits with {restore.returncode}:", said.strip().splitlines()[-1])

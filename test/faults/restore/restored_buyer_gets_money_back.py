@@ -6,7 +6,7 @@ old = "--old" in sys.argv
 with real("0afbe02d" if old else None, shards=2, regions=("west", "east")) as c:
     url = f"file://{c.dir}/backups"
     total = lambda: sum(int(ask(c, "west-1", "GET", user)) for user in ("ann", "bob"))
-    restore = lambda user, *more: tool(c, "restore", "--from", url, "--addr", c.addr("west-1"), "--partition", user, "--replace", *more)
+    restore = lambda user, *more: tool(c, "restore", "--from", url, "--addr", c.addr("west-1"), "--partition", user, "--at", "latest", "--replace", *more)
 
     def check(*for_eve):
         for user in "ann", "bob":
@@ -15,7 +15,7 @@ with real("0afbe02d" if old else None, shards=2, regions=("west", "east")) as c:
         need(restore("eve", *for_eve).returncode == 0, "a user without sends was not restored")
     for user in "ann", "bob", "eve":
         ask(c, "west-1", "SET", user, 100)
-    need(c.run("west-1", "backup", "create", "--to", url)[0] == 0, "the trial is void: no backup")
+    need(c.run("west-1", "backup", "create", "--to", url, *["--no-encrypt"] * (not old))[0] == 0, "the trial is void: no backup")
     ask(c, "west-1", "HS.DO", "ann", "ONCE", "order", "RUN", 3, "DECRBY", "ann", 30, 4, "HS.SEND", "INCRBY", "bob", 30)
     need(c.wait(lambda: ask(c, "west-1", "GET", "bob") == "130", 20), "the trial is void: the send did not arrive")
     if old:

@@ -9,7 +9,7 @@ with tempfile.TemporaryDirectory() as folder, real(shards=1, regions=("west", "e
         end = int(time.time()) + 35
         old.conn("west-1").load((("SET", key, "x" * 200, "EXAT", end + 3600 * control) for key in keys), 500)
         ask(old, "west-1", "SET", "balance:{west/seller}", 100)
-        need(old.run("west-1", "backup", "create", "--to", url)[0] == 0, "the trial is void: no backup")
+        need(old.run("west-1", "backup", "create", "--no-encrypt", "--to", url)[0] == 0, "the trial is void: no backup")
     words = "restore", "--from", url, "--addr", c.addr("west-1")
     balance = lambda: str(c.conn("west-1")("GET", "balance:{west/seller}"))
     fenced = lambda: "FENCED" in str(c.conn("west-1")("HS.LOAD", "{west/seller}", 0, 0, "expect", ""))  # the seller's own, beside the cluster's

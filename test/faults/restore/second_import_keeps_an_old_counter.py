@@ -17,7 +17,7 @@ with tempfile.TemporaryDirectory() as folder, real(shards=1, regions=("west", "e
         need((moved := tool(new, *words, *flags)).returncode == 0, "the trial is void: " + said(moved))
     os.chdir(new.dir)
     ask(old, "west-1", "SET", "wallet:{ann}", 100), pay(10)
-    need(old.run("west-1", "backup", "create", "--to", url)[0] == 0, "the trial is void: no backup")
+    need(old.run("west-1", "backup", "create", "--no-encrypt", "--to", url)[0] == 0, "the trial is void: no backup")
     restore = lambda *flags: tool(new, "restore", "--from", url, "--addr", new.addr("west-1"), "--partition", "ann", "--other-cluster", *flags)
     if not control:
         move()

@@ -9,7 +9,7 @@ with tempfile.TemporaryDirectory() as folder:
         for user in users:
             ask(old, "eu-1", "SET", f"stock:{{{user}}}", 5)
             ask(old, "eu-1", "HS.MOVE", f"{{{user}}}", "eu", "PIN")
-        need(old.run("west-1", "backup", "create", "--to", url)[0] == 0, "the trial is void: no backup")
+        need(old.run("west-1", "backup", "create", "--no-encrypt", "--to", url)[0] == 0, "the trial is void: no backup")
     with real(shards=2) as new:
         stalled = [] if control else [new.procs[n] for n in new.regions["eu"]]
         for process in stalled:

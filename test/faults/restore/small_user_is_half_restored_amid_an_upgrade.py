@@ -11,9 +11,9 @@ with real("0afbe02d", shards=1, regions=("west", "east")) as c:
         c.stop(n), c.start(n), need(c.ready(n), "the trial is void: a node is not ready")
     url = f"file://{c.dir}/backups"
     ask(c, "west-1", "MSET", "photo:{west/ann}", "x" * 150_000, "balance:{west/ann}", 100)
-    need(c.run("west-1", "backup", "create", "--to", url)[0] == 0, "the trial is void: no backup")
+    need(c.run("west-1", "backup", "create", "--no-encrypt", "--to", url)[0] == 0, "the trial is void: no backup")
     nft(f"table inet cut {{ chain leaving {{ type filter hook output priority 0; meta skgid {group} meta length > 8000 counter drop; }}; }}")
-    with subprocess.Popen([c.binary, "restore", "--from", url, "--addr", c.addr("west-1"), "--partition", "west/ann", "--replace", "--break-sends"], group=group) as restore:
+    with subprocess.Popen([c.binary, "restore", "--from", url, "--addr", c.addr("west-1"), "--partition", "west/ann", "--at", "latest", "--replace", "--break-sends"], group=group) as restore:
         need(c.wait(lambda: "packets 0 " not in nft("list table inet cut"), 30), "the trial is void: the restore sent nothing")
         nft(f"add rule inet cut leaving meta skgid {group} drop")
         time.sleep(1 if control else 12)

@@ -7,10 +7,10 @@ from lib.backups import *
 
 with real(shards=1, regions=("west", "east")) as c:
     url, key = f"file://{c.dir}/backups", "balance:{west/seller}"
-    restore = "restore", "--from", url, "--addr", c.addr("west-1"), "--replace"
+    restore = "restore", "--from", url, "--addr", c.addr("west-1"), "--at", "latest", "--replace"
     c.conn("west-1").load((("SET", f"offer:{{west/seller}}:{i}", "x" * 200) for i in range(40_000)), 500)
     ask(c, "west-1", "SET", key, 100)
-    need(c.run("west-1", "backup", "create", "--to", url)[0] == 0, "the trial is void: no backup")
+    need(c.run("west-1", "backup", "create", "--no-encrypt", "--to", url)[0] == 0, "the trial is void: no backup")
     ask(c, "west-1", "SET", key, 250)
     with subprocess.Popen([c.binary, *restore, "--match", "offer:*"]) as first:
         need(c.wait(lambda: "being restored" in c.conn("west-1")("GET", key), 20), "the trial is void: no fence was seen")

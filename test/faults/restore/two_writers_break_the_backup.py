@@ -15,7 +15,7 @@ with real(shards=1) as c:
                     conn("SET", f"page:{{{region}/u}}:{n % 50:02}", os.urandom(25_000).hex())
 
     def create():
-        runs.append(tool(c, "backup", "create", "--to", url, "--addr", c.addr("west-1")))
+        runs.append(tool(c, "backup", "create", "--no-encrypt", "--to", url, "--addr", c.addr("west-1")))
 
     runs = []
     create()

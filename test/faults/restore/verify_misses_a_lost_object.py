@@ -6,7 +6,7 @@ import glob
 with real(shards=1) as c:
     folder = f"{c.dir}/backups"
     url, wrong = "file://" + folder, 0
-    create = lambda *words: need(c.run("west-1", "backup", "create", "--to", url, *words)[0] == 0, "the trial is void: no backup")
+    create = lambda *words: need(c.run("west-1", "backup", "create", "--no-encrypt", "--to", url, *words)[0] == 0, "the trial is void: no backup")
     ask(c, "west-1", "SET", "balance:{ann}", "monday")
     create()
     ask(c, "west-1", "SET", "balance:{ann}", "tuesday")
@@ -18,7 +18,7 @@ with real(shards=1) as c:
         path = max(glob.glob(f"{folder}/shards/*/*/{kind}"))
         control or os.rename(path, f"{c.dir}/aside")
         verified = tool(c, "backup", "verify", "--from", url)
-        restored = tool(c, "restore", "--from", url, "--partition", "ann", "--replace", "--addr", c.addr("west-1"))
+        restored = tool(c, "restore", "--from", url, "--partition", "ann", "--at", "latest", "--replace", "--addr", c.addr("west-1"))
         value = c.conn("west-1").do("{ann}", ("GET", "balance:{ann}"), options=("READ", "strong"))[1][0]
         print(f"{kind}: verify gives {said(verified)}\n    restore gives {said(restored)}\n    and the key reads {value!r}")
         wrong += value != "wednesday" or (verified.returncode == 0) != control

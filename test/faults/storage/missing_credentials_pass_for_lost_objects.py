@@ -12,7 +12,7 @@ with tempfile.TemporaryDirectory() as folder, s3() as (_, url):
 
     write_keys("trial-secret")
     with history_in(url) as c:
-        need(c.run("west-1", "backup", "create", "--to", url)[0] == 0 and c.healthy("west-1"), "the trial is void: no backup")
+        need(c.run("west-1", "backup", "create", "--no-encrypt", "--to", url)[0] == 0 and c.healthy("west-1"), "the trial is void: no backup")
         write_keys("wrong") if control else os.remove(keys)
         print("backup list:", listed := said(tool(c, "backup", "list", "--from", url)))
         read_for_a_while(c)
