@@ -68,16 +68,14 @@ func (c *Cluster) Founded() []string { return c.Regions[:len(c.Regions)-c.Added]
 // WasAdded reports whether a region is not one of those.
 func (c *Cluster) WasAdded(region Region) bool { return int(region) >= len(c.Founded()) }
 
-// ShardOf returns the shard that holds a slot.
-func (c *Cluster) ShardOf(slot Slot) Shard {
-	return Shard(int(slot) * c.Shards / Slots)
-}
+// Map returns which shard holds each slot.
+func (c *Cluster) Map() ShardMap { return EvenShards(c.Shards) }
 
-// SlotsOf returns the slots that a shard holds.
-func (c *Cluster) SlotsOf(shard Shard) SlotRange {
-	first := func(s int) Slot { return Slot((s*Slots + c.Shards - 1) / c.Shards) }
-	return SlotRange{first(int(shard)), first(int(shard) + 1)}
-}
+// ShardOf returns the shard that holds a slot, by the cluster's map.
+func (c *Cluster) ShardOf(slot Slot) Shard { return c.Map().ShardOf(slot) }
+
+// SlotsOf returns the slots that a shard holds, by the cluster's map.
+func (c *Cluster) SlotsOf(shard Shard) SlotRange { return c.Map().SlotsOf(shard) }
 
 // RegionNamed looks a region up by its name.
 func (c *Cluster) RegionNamed(name string) (Region, bool) {

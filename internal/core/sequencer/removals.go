@@ -138,7 +138,7 @@ func (s *Sequencer) noteRemovals(t *task) {
 // programEnv returns the world for a call's program.
 func (s *Sequencer) programEnv(r *call.Request, hash uint64, now time.Duration) command.Env {
 	env := s.Env.ProgramEnv(r, now)
-	env.Log, env.Shards, env.Fenced = s.logFor(r), s.Cluster.Shards, s.feeds.fenced
+	env.Log, env.Shards, env.Fenced = s.logFor(r), s.Cluster.Map(), s.feeds.fenced
 	env.Outdated = slices.ContainsFunc(r.Program.Watches, func(w command.Watch) bool {
 		if w.Version != 0 {
 			return false

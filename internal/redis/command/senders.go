@@ -25,12 +25,12 @@ const slotBytes = 2
 const SendersSince wire.Version = 7
 
 func (r *Runner) noteSender(from []byte) {
-	cluster := topology.Cluster{Shards: max(r.env.Shards, 1)}
-	shard := cluster.ShardOf(partition.Slot(from))
-	if shard == cluster.ShardOf(partition.Slot(r.env.Partition)) {
+	shards := r.env.Shards
+	shard := shards.ShardOf(partition.Slot(from))
+	if shard == shards.ShardOf(partition.Slot(r.env.Partition)) {
 		return
 	}
-	first := uint16(cluster.SlotsOf(shard).First)
+	first := uint16(shards.SlotsOf(shard).First)
 	list, _ := r.load(store.Members, r.ownKey(sendersPrefix))
 	for i := 0; i+slotBytes <= len(list); i += slotBytes {
 		if binary.BigEndian.Uint16(list[i:]) == first {
@@ -43,7 +43,7 @@ func (r *Runner) noteSender(from []byte) {
 // purgeSenders does nothing in a folder that was set aside, which is in no cluster.
 func (r *Runner) purgeSenders(atMillis int64) {
 	list, found := r.load(store.Members, r.ownKey(sendersPrefix))
-	if !found || r.env.Shards == 0 {
+	if !found || r.env.Shards.Count() == 0 {
 		return
 	}
 	for list = slices.Clone(list); len(list) >= slotBytes; list = list[slotBytes:] {

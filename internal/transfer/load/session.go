@@ -60,7 +60,7 @@ func (s *session) probe(ctx context.Context, node *redis.Client) error {
 
 // KeysOfShards returns one key in each shard of a Homestead.
 func KeysOfShards(prefix string, shards int) [][]byte {
-	keys, shape := map[topology.Shard][]byte{}, topology.Cluster{Shards: shards}
+	keys, shape := map[topology.Shard][]byte{}, topology.EvenShards(shards)
 	for n := 0; len(keys) < min(shards, topology.Slots); n++ {
 		key := []byte(prefix + strconv.Itoa(n))
 		keys[shape.ShardOf(partition.Slot(key))] = key
