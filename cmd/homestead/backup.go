@@ -32,8 +32,9 @@ func newBackupCommand() *cobra.Command {
 		Long: `Back a running cluster up to a folder or an S3 bucket, and look after its backups.
 
 A URL is file:///absolute/folder, or s3://bucket/prefix?endpoint=https://host with
-its keys in $AWS_ACCESS_KEY_ID and $AWS_SECRET_ACCESS_KEY. To have the nodes back
-themselves up all the time, add [backup] to the cluster's description instead.`,
+its keys in $AWS_ACCESS_KEY_ID and $AWS_SECRET_ACCESS_KEY. A folder takes backups
+only once you have created the empty file homestead-bucket in it. To have the nodes
+back themselves up all the time, add [backup] to the cluster's description instead.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
 	}
@@ -70,7 +71,7 @@ func (p *backupPlace) open(ctx context.Context) (*archive.Archive, error) {
 	if err != nil {
 		return nil, err
 	}
-	return archive.Open(ctx, b, key)
+	return archive.Open(ctx, archive.Existing(b), key)
 }
 
 // parseMoment reads --at.

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"net"
 	"slices"
@@ -12,6 +13,7 @@ import (
 	"github.com/homestead-db/homestead/internal/lab/dev"
 	"github.com/homestead-db/homestead/internal/lab/workload"
 	"github.com/homestead-db/homestead/internal/node/config"
+	"github.com/homestead-db/homestead/internal/storage/bucket"
 )
 
 const defaultDevDir = "./homestead-dev"
@@ -43,6 +45,12 @@ same DIR, it resumes, with the flags that it had unless you give others.`,
 			}
 			if !cmd.Flags().Changed("port") && dev.CanResume(o.Dir) {
 				o.BasePort = 0
+			}
+			if o.HistoryBucket != "" {
+				b, err := bucket.Open(o.HistoryBucket)
+				if err = cmp.Or(err, bucket.CheckMarker(b)); err != nil {
+					return fmt.Errorf("--history-bucket: %w", err)
+				}
 			}
 			o.Log = cmd.ErrOrStderr()
 			cluster, err := dev.Start(cmd.Context(), o)

@@ -6,7 +6,10 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/homestead-db/homestead/internal/backup"
 	"github.com/homestead-db/homestead/internal/node/config"
+	"github.com/homestead-db/homestead/internal/storage/bucket"
+	"github.com/homestead-db/homestead/internal/storage/bucket/buckettest"
 )
 
 func TestTheCheckTriesEveryPath(t *testing.T) {
@@ -32,5 +35,24 @@ func TestTheCheckTriesEveryPath(t *testing.T) {
 		} else if trial.obstacle != "" && (err == nil || !strings.Contains(err.Error(), obstacle)) {
 			t.Errorf("%+v gave %v", trial, err)
 		}
+	}
+}
+
+func TestTheCheckFindsAFolderBucketWithoutItsMarker(t *testing.T) {
+	c, dir := smallCluster(), t.TempDir()
+	t.Setenv("XDG_CACHE_HOME", t.TempDir())
+	b, err := bucket.Open("file://" + dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	p := &config.Process{Cluster: c, Self: c.Nodes[0], Dir: t.TempDir(), HistoryBucket: b, Backup: &backup.Schedule{To: b}}
+	for _, key := range []string{"history_bucket", "backup.to"} {
+		if err := CheckPaths(p); err == nil || !strings.Contains(err.Error(), key+": "+dir+" has no file homestead-bucket") {
+			t.Errorf("for %s, it gives %v", key, err)
+		}
+	}
+	buckettest.FolderAt(t, dir)
+	if err := CheckPaths(p); err != nil {
+		t.Errorf("with the marker, it gives %v", err)
 	}
 }

@@ -25,6 +25,7 @@ import (
 	"github.com/homestead-db/homestead/internal/lab/dev"
 	"github.com/homestead-db/homestead/internal/lab/dev/devtest"
 	"github.com/homestead-db/homestead/internal/lab/noise"
+	"github.com/homestead-db/homestead/internal/storage/bucket/buckettest"
 	"github.com/homestead-db/homestead/internal/sys/atomicfile"
 )
 
@@ -208,6 +209,7 @@ func TestStatusAdvisesOnTroublesThatLeaveNodesReady(t *testing.T) {
 	w.addToConfigs(fmt.Sprintf("[backup]\nto = %q\n", "file://"+obstacle))
 	w.awaitAdvice("The backup has failed on .*Remove the cause")
 	w.must(os.Remove(obstacle))
+	buckettest.FolderAt(t, obstacle)
 	w.awaitAdvice("The backup has every write")
 	w.awaitNoAdvice("The backup has failed")
 }

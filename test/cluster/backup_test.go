@@ -156,7 +156,7 @@ func (w world) awaitBackup(region string) {
 func TestScheduledBackupsOutliveARegionAndRestoreIntoAnotherShape(t *testing.T) {
 	takeRoom(t)
 	dir := t.TempDir()
-	url, keyFile := "file://"+filepath.Join(dir, "backups"), filepath.Join(dir, "key")
+	url, keyFile := buckettest.FolderAt(t, filepath.Join(dir, "backups")), filepath.Join(dir, "key")
 	source := devtest.Start(t, dev.Options{Shards: 3})
 	w := open(t, source.ManifestPath())
 	w.must(os.WriteFile(keyFile, []byte(strings.Repeat("5a", 32)+"\r\n"), 0o600))
@@ -234,7 +234,7 @@ func TestScheduledBackupsOutliveARegionAndRestoreIntoAnotherShape(t *testing.T) 
 }
 
 func TestChosenUsersAreRestoredFromAFolder(t *testing.T) {
-	restoreChosenUsers(start(t), "file://"+filepath.Join(t.TempDir(), "backups"))
+	restoreChosenUsers(start(t), buckettest.Folder(t))
 }
 
 // This one sets the environment, so it runs before those that run side by side.

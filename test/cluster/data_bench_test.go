@@ -66,7 +66,7 @@ func (w world) fillOrders(megabytes int) (keys int) {
 
 // BenchmarkBackup times an encrypted backup and its restores. Each of the six nodes has all of the data. Run it with -benchtime 1x.
 func BenchmarkBackup(b *testing.B) {
-	b.Run("folder", func(b *testing.B) { timeBackup(b, "file://"+b.TempDir()) })
+	b.Run("folder", func(b *testing.B) { timeBackup(b, buckettest.Folder(b)) })
 	b.Run("S3", func(b *testing.B) { timeBackup(b, buckettest.S3(b)) })
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/homestead-db/homestead/internal/lab/dev"
 	"github.com/homestead-db/homestead/internal/lab/dev/devtest"
 	"github.com/homestead-db/homestead/internal/lab/noise"
+	"github.com/homestead-db/homestead/internal/storage/bucket/buckettest"
 )
 
 // expectFenced fails if a request gets an answer, in any region.
@@ -42,7 +43,7 @@ func (w world) awaitVerdict(succeeds bool, text string) {
 func TestAWholeRestoreKeepsClientsAway(t *testing.T) {
 	const key, halfWritten = "balance:{a}", "{d}" // of the second shard
 	dir := t.TempDir()
-	url := "file://" + dir
+	url := buckettest.FolderAt(t, dir)
 	old := startWith(t, dev.Options{Shards: 2, Workload: twoNearRegions()})
 	old.surely(usWest, "SET", key, "old")
 	old.surely(usWest, "SET", halfWritten, "old")
@@ -70,7 +71,7 @@ func TestAWholeRestoreKeepsClientsAway(t *testing.T) {
 	w.expectFenced("SCAN", 0, "MATCH", key)
 	w.awaitVerdict(false, "A whole restore has not finished")
 	w.expectTool(false, "had yet to fill it", "export", "--addr", w.addrIn(usWest), "--match", key)
-	amid := "file://" + t.TempDir()
+	amid := buckettest.Folder(t)
 	w.expectTool(true, "has every write", "backup", "create", "--no-encrypt", "--to", amid, "--addr", w.addrIn(usWest))
 	w.expectTool(false, "was itself being filled", "restore", "--from", amid, "--addr", old.addrIn(usWest), "--match", "*", "--other-cluster")
 	w.awaitPage(usWest, "/servingz", "is being restored")

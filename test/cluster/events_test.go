@@ -8,7 +8,6 @@ import (
 	"maps"
 	"math/rand/v2"
 	"os"
-	"path/filepath"
 	"slices"
 	"strconv"
 	"sync"
@@ -22,6 +21,7 @@ import (
 	"github.com/homestead-db/homestead/internal/lab/market"
 	"github.com/homestead-db/homestead/internal/lab/workload"
 	"github.com/homestead-db/homestead/internal/redis/resp"
+	"github.com/homestead-db/homestead/internal/storage/bucket/buckettest"
 )
 
 var transfersFlag = flag.Uint64("transfers", 2000, "make at least so many in TestTransfersOutliveFaultsAndRestores")
@@ -79,7 +79,7 @@ func fieldsInOrder(change client.Change) (fields []string) {
 
 func TestTransfersOutliveFaultsAndRestores(t *testing.T) {
 	takeRoom(t)
-	url, source := "file://"+filepath.Join(t.TempDir(), "backups"), devtest.Start(t, dev.Options{Shards: 3})
+	url, source := buckettest.Folder(t), devtest.Start(t, dev.Options{Shards: 3})
 	w := open(t, source.ManifestPath())
 	for _, n := range w.cluster.Nodes {
 		text, err := os.ReadFile(n.Config)
@@ -190,7 +190,7 @@ func TestTransfersOutliveFaultsAndRestores(t *testing.T) {
 }
 
 func TestRestoringOrErasingAUserLeavesSendsAlone(t *testing.T) {
-	url := "file://" + filepath.Join(t.TempDir(), "backups")
+	url := buckettest.Folder(t)
 	w := startWith(t, dev.Options{Shards: 3, Workload: &workload.Workload{Regions: []string{usWest, usEast}, RTTMillis: [][]float64{{0, 10}, {10, 0}}}})
 	sent := 0
 	pay := func(more ...any) {

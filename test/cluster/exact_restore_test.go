@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
-	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -16,10 +15,11 @@ import (
 	"github.com/homestead-db/homestead/internal/lab/dev"
 	"github.com/homestead-db/homestead/internal/lab/dev/devtest"
 	"github.com/homestead-db/homestead/internal/redis/command"
+	"github.com/homestead-db/homestead/internal/storage/bucket/buckettest"
 )
 
 func TestAResumedRestoreKeepsHomesAndPinsAndNoErasedUser(t *testing.T) {
-	url := "file://" + filepath.Join(t.TempDir(), "backups")
+	url := buckettest.Folder(t)
 	old := startWith(t, dev.Options{Shards: 2, Workload: twoNearRegions()})
 	places := map[string]string{"{us-west/moved}": usEast + " 0", "{pinned}": usEast + " 1", "{placed}": usEast + " 0", "{ann}": "", "{bob}": "", "{eve}": ""}
 	for tag, place := range places {
@@ -62,7 +62,7 @@ func TestAResumedRestoreKeepsHomesAndPinsAndNoErasedUser(t *testing.T) {
 }
 
 func TestUsersAreRestoredOverASlowLink(t *testing.T) {
-	url, random := "file://"+filepath.Join(t.TempDir(), "backups"), rand.NewChaCha8([32]byte{})
+	url, random := buckettest.Folder(t), rand.NewChaCha8([32]byte{})
 	w := startWith(t, dev.Options{Shards: 1, Workload: twoNearRegions()})
 	value := make([]byte, 50_000)
 	for i := range 60 {
@@ -75,7 +75,7 @@ func TestUsersAreRestoredOverASlowLink(t *testing.T) {
 }
 
 func TestNobodyReadsAUserWhoIsHalfRestored(t *testing.T) {
-	url := "file://" + filepath.Join(t.TempDir(), "backups")
+	url := buckettest.Folder(t)
 	w := startWith(t, dev.Options{Shards: 1, Workload: twoNearRegions()})
 	sample := []any{"MGET"}
 	fill := func(value string) {
@@ -126,7 +126,7 @@ func TestNobodyReadsAUserWhoIsHalfRestored(t *testing.T) {
 }
 
 func TestARestoreLiftsAFenceAlthoughItsKeysHaveExpired(t *testing.T) {
-	url := "file://" + filepath.Join(t.TempDir(), "backups")
+	url := buckettest.Folder(t)
 	w := startWith(t, dev.Options{Shards: 1, Workload: twoNearRegions()})
 	create := []string{"backup", "create", "--no-encrypt", "--to", url, "--addr", w.addrIn(usWest)}
 	w.surely(usWest, "SET", "balance:{ann}", 100)
@@ -154,7 +154,7 @@ func TestARestoreLiftsAFenceAlthoughItsKeysHaveExpired(t *testing.T) {
 func TestAnotherClustersErasureNeitherCountsHereNorOutdatesOurs(t *testing.T) {
 	options := dev.Options{Shards: 1, Workload: twoNearRegions()}
 	old, w := startWith(t, options), open(t, devtest.Start(t, options).ManifestPath())
-	theirs, ours := "file://"+filepath.Join(t.TempDir(), "backups"), "file://"+filepath.Join(t.TempDir(), "backups")
+	theirs, ours := buckettest.Folder(t), buckettest.Folder(t)
 	order := []any{"HS.DO", "{ann}", "ONCE", "order", "RUN", 3, "SET", "order:{ann}", "tulips"}
 	w.surely(usWest, order...)
 	w.expectTool(true, "has every write", "backup", "create", "--no-encrypt", "--to", ours, "--addr", w.addrIn(usWest))
@@ -188,7 +188,7 @@ func TestAnotherClustersErasureNeitherCountsHereNorOutdatesOurs(t *testing.T) {
 func TestACatchUpRestoresAUserWhoWasErasedAgainInTheOtherCluster(t *testing.T) {
 	options := dev.Options{Shards: 1, Workload: twoNearRegions()}
 	old, w := startWith(t, options), open(t, devtest.Start(t, options).ManifestPath())
-	url := "file://" + filepath.Join(t.TempDir(), "backups")
+	url := buckettest.Folder(t)
 	comeBack := func(key string) {
 		for _, user := range []string{"{ann}", "{bob}"} {
 			old.surely(usWest, "HS.ERASE", user)
@@ -213,7 +213,7 @@ func TestACatchUpRestoresAUserWhoWasErasedAgainInTheOtherCluster(t *testing.T) {
 }
 
 func TestRestoringOneUserKeepsTheTotalOfTheirSends(t *testing.T) {
-	url := "file://" + filepath.Join(t.TempDir(), "backups")
+	url := buckettest.Folder(t)
 	w := startWith(t, dev.Options{Shards: 1, Workload: twoNearRegions()})
 	balances := func() (all string) {
 		for _, tag := range []string{"{ann}", "{bob}", "{large}"} {

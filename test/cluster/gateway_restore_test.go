@@ -16,6 +16,7 @@ import (
 	"github.com/homestead-db/homestead/internal/lab/dev"
 	"github.com/homestead-db/homestead/internal/lab/dev/devtest"
 	"github.com/homestead-db/homestead/internal/storage/bucket"
+	"github.com/homestead-db/homestead/internal/storage/bucket/buckettest"
 )
 
 // restoreThroughOneDoor does a whole restore that reaches no node at the address that the cluster gives for it.
@@ -31,7 +32,7 @@ func (w world) restoreThroughOneDoor(a *archive.Archive) error {
 }
 
 func TestBehindAGatewayOnlyAClusterThatWasUsedIsRefused(t *testing.T) {
-	url := "file://" + t.TempDir()
+	url := buckettest.Folder(t)
 	old := startWith(t, dev.Options{Shards: 1, Workload: twoNearRegions()})
 	old.surely(usWest, "HS.DO", "{ann}", "ONCE", "order", "RUN", 3, "DECRBY", "{ann}", 5, 4, "HS.SEND", "INCRBY", "{bob}", 5)
 	old.awaitText("[5]", func() string { return old.strongly(usWest, "{bob}", []any{"GET", "{bob}"}) })

@@ -13,6 +13,7 @@ import (
 
 	"github.com/homestead-db/homestead/internal/lab/dev"
 	"github.com/homestead-db/homestead/internal/lab/dev/devtest"
+	"github.com/homestead-db/homestead/internal/storage/bucket/buckettest"
 	"github.com/homestead-db/homestead/internal/transfer/ingest"
 	"github.com/homestead-db/homestead/internal/transfer/load"
 )
@@ -23,7 +24,7 @@ func TestAnImportFromHomesteadTakesWaitingSendsAndOnceIDs(t *testing.T) {
 	for range 10 { // each of which puts off the deadline of the next id
 		old.surely(usWest, "HS.ERASE", "{ann}")
 	}
-	url := "file://" + t.TempDir()
+	url := buckettest.Folder(t)
 	old.surely(usWest, "SET", "{eve}", "ticket")
 	old.expectTool(true, "has every write", "backup", "create", "--no-encrypt", "--to", url, "--addr", old.addr(usWest))
 	old.surely(usWest, "HS.DO", "{eve}", "ONCE", "gift", "RUN", 2, "DEL", "{eve}", 4, "HS.SEND", "SET", "{friend}", "ticket")

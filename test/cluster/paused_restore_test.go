@@ -3,18 +3,18 @@ package cluster
 import (
 	"fmt"
 	"os/exec"
-	"path/filepath"
 	"syscall"
 	"testing"
 
 	"github.com/homestead-db/homestead/internal/lab/dev"
 	"github.com/homestead-db/homestead/internal/lab/dev/devtest"
 	"github.com/homestead-db/homestead/internal/lab/noise"
+	"github.com/homestead-db/homestead/internal/storage/bucket/buckettest"
 )
 
 func TestARestoreThatWasTakenForStoppedOverwritesNothing(t *testing.T) {
 	const note = "homestead:restore"
-	url := "file://" + filepath.Join(t.TempDir(), "backups")
+	url := buckettest.Folder(t)
 	old, keys := startWith(t, dev.Options{Shards: 8, Workload: twoNearRegions()}), newKeys(usWest)
 	set := func(w world, value int) {
 		w.eventually("writes", func() error {

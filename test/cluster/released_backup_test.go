@@ -13,6 +13,7 @@ import (
 
 	"github.com/homestead-db/homestead/internal/lab/dev"
 	"github.com/homestead-db/homestead/internal/lab/workload"
+	"github.com/homestead-db/homestead/internal/storage/bucket/buckettest"
 )
 
 var backupWriterFlag = flag.String("backup-writer", "", "write testdata/backups/v0.7.0 again, with this `program`")
@@ -72,7 +73,7 @@ func writeReleasedBackup(t *testing.T, dir string) {
 	w := startWith(t, dev.Options{Shards: 2, Workload: twoNearRegions(), Binary: *backupWriterFlag})
 	save := func(name, text string) { w.must(os.WriteFile(filepath.Join(dir, name), []byte(text), 0o644)) }
 	create := func() {
-		w.must(exec.Command(*backupWriterFlag, "backup", "create", "--to", "file://"+dir+"/bucket", "--key-file", dir+"/key", "--addr", w.addrIn(usWest)).Run())
+		w.must(exec.Command(*backupWriterFlag, "backup", "create", "--to", buckettest.FolderAt(t, dir+"/bucket"), "--key-file", dir+"/key", "--addr", w.addrIn(usWest)).Run())
 	}
 	w.must(os.RemoveAll(dir))
 	w.must(os.MkdirAll(dir, 0o755))

@@ -5,10 +5,11 @@ import (
 
 	"github.com/homestead-db/homestead/internal/lab/dev"
 	"github.com/homestead-db/homestead/internal/lab/dev/devtest"
+	"github.com/homestead-db/homestead/internal/storage/bucket/buckettest"
 )
 
 func TestARemovedRegionsUsersAreRestoredToItsHeir(t *testing.T) {
-	url := "file://" + t.TempDir()
+	url := buckettest.Folder(t)
 	old := startWith(t, dev.Options{Shards: 1})
 	create := []string{"backup", "create", "--no-encrypt", "--to", url, "--addr", old.addrIn(usWest)}
 	old.surely(usWest, "SET", "{ann}", 1)

@@ -8,10 +8,11 @@ import (
 
 	"github.com/homestead-db/homestead/internal/lab/dev"
 	"github.com/homestead-db/homestead/internal/lab/dev/devtest"
+	"github.com/homestead-db/homestead/internal/storage/bucket/buckettest"
 )
 
 func TestARestoreThatCannotKeepClientsAwayIsRefused(t *testing.T) {
-	previous, url := programIn(t, olderVariable), "file://"+t.TempDir()
+	previous, url := programIn(t, olderVariable), buckettest.Folder(t)
 	w := startWith(t, dev.Options{Shards: 1, Workload: twoNearRegions(), Binary: previous})
 	fill := func(tag string, value int) {
 		for first := 0; first < 12_000; first += 1000 {

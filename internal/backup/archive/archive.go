@@ -104,6 +104,9 @@ type Archive struct {
 	objects
 }
 
+// Existing returns a bucket for Open, and not for Create. A folder then needs no marker, as the archive shows that it is mounted.
+func Existing(b bucket.Bucket) bucket.Bucket { return bucket.MarkedBy(b, rootName) }
+
 // Open opens an existing archive. The key is nil for one that is not encrypted.
 func Open(ctx context.Context, b bucket.Bucket, key []byte) (*Archive, error) {
 	data, err := b.Get(ctx, rootName)

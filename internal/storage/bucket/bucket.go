@@ -49,7 +49,7 @@ type Object struct {
 //	file:///absolute/folder
 //	s3://bucket/prefix?endpoint=https://host&region=name&credentials=env
 //
-// Each of its calls fails once it has stalled for half a minute, and while a file system that its folder was on is unmounted.
+// Each of its calls fails once it has stalled for half a minute, and while its folder lacks the file MarkerName.
 func Open(address string) (Bucket, error) {
 	b, err := open(address)
 	if err != nil {
@@ -57,8 +57,7 @@ func Open(address string) (Bucket, error) {
 	}
 	w := watched{inner: b, address: address}
 	if folder, ok := b.(Folder); ok {
-		w.mount = &mount{folder: folder.path("")}
-		go func() { _ = w.mount.check() }() // The first call may come after the share has gone. One that hangs must not hold up a start.
+		w.marker = marker(folder.path(MarkerName))
 	}
 	return w, nil
 }

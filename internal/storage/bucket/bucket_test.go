@@ -11,7 +11,9 @@ import (
 	"github.com/homestead-db/homestead/internal/storage/bucket/buckettest"
 )
 
-func TestFolder(t *testing.T) { exercise(t, "file://"+filepath.Join(t.TempDir(), "not/made yet")) }
+func TestFolder(t *testing.T) {
+	exercise(t, buckettest.FolderAt(t, filepath.Join(t.TempDir(), "two words")))
+}
 
 func TestS3(t *testing.T) {
 	url := buckettest.S3(t)

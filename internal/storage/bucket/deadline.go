@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"path/filepath"
 	"time"
 )
 
@@ -16,7 +17,7 @@ const patience = 30 * time.Second
 type watched struct {
 	inner   Bucket
 	address string
-	mount   *mount // nil unless it is a folder
+	marker  marker
 }
 
 type progressKey struct{}
@@ -63,9 +64,9 @@ func watch[T any](ctx context.Context, w watched, name string, call func(context
 	var err error
 	go func() {
 		defer close(done)
-		if err = w.mount.check(); err == nil {
+		if err = w.marker.check(); err == nil {
 			result, err = call(context.WithValue(ctx, progressKey{}, timer))
-			err = cmp.Or(w.mount.check(), err)
+			err = cmp.Or(w.marker.check(), err)
 		}
 	}()
 	select {
@@ -88,6 +89,9 @@ func (w watched) PutFrom(ctx context.Context, name string, content *io.SectionRe
 }
 
 func (w watched) Get(ctx context.Context, name string) ([]byte, error) {
+	if name == filepath.Base(string(w.marker)) {
+		w.marker = "" // its absence is the answer
+	}
 	return watch(ctx, w, name, func(ctx context.Context) ([]byte, error) { return w.inner.Get(ctx, name) })
 }
 

@@ -63,7 +63,7 @@ func TestACallFailsOnceItStallsButNotForBeingSlow(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			s := stuck{released: make(chan struct{})}
 			defer close(s.released)
-			w.inner = s
+			w.inner, w.marker = s, ""
 			if _, err := w.Get(t.Context(), "k"); !errors.Is(err, context.DeadlineExceeded) {
 				t.Errorf("a read that stalls gives %v", err)
 			}

@@ -81,7 +81,7 @@ func (f Folder) List(_ context.Context, folder, after string) (objects []Object,
 		if e.IsDir() {
 			o.Name += "/"
 		}
-		if o.Name <= after {
+		if o.Name <= after || folder+o.Name == MarkerName {
 			continue
 		}
 		if info, err := e.Info(); errors.Is(err, fs.ErrNotExist) {

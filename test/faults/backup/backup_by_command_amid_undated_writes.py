@@ -24,7 +24,7 @@ with real(shards=2, regions=("west", "east")) as c:
     for region in c.regions:
         threading.Thread(target=write, args=(region,), daemon=True).start()
     for turn in range(7):
-        earlier = [subprocess.Popen([c.binary, "backup", "create", "--no-encrypt", "--to", f"file://{c.dir}/backup{turn}-{i}", "--addr", c.addr("west-1")],
+        earlier = [subprocess.Popen([c.binary, "backup", "create", "--no-encrypt", "--to", folder_bucket(f"{c.dir}/backup{turn}-{i}"), "--addr", c.addr("west-1")],
                                     stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) for i in range(20)]
         need(not any(p.wait() for p in earlier), "the trial is void: no first backup")
         time.sleep(3)

@@ -9,7 +9,7 @@ resume = lambda c: ask(c, "west-1", "XGROUP", "CREATE", stream, "mail", 0, "RESU
 with tempfile.TemporaryDirectory() as folder:
     with real(shards=1, regions=("west", "east")) as c:
         ask(c, "west-1", *feed), control and resume(c)
-        need(c.run("west-1", "backup", "create", "--no-encrypt", "--to", f"file://{folder}")[0] == 0, "the trial is void: no backup")
+        need(c.run("west-1", "backup", "create", "--no-encrypt", "--to", folder_bucket(folder))[0] == 0, "the trial is void: no backup")
         control or resume(c)
     with real(shards=1, regions=("west", "east")) as c:
         need(c.run("west-1", "restore", "--from", f"file://{folder}")[0] == 0, "the trial is void: no restore")

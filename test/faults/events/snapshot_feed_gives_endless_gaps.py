@@ -25,7 +25,7 @@ with tempfile.TemporaryDirectory() as folder:
     with real(shards=1, regions=("west", "east")) as c:
         ask(c, "west-1", "SET", "order:{ada}:o1", '{"total_cents":1000}')
         need(control or shop(c, program), "the trial is void: no mail")
-        need(c.run("west-1", "backup", "create", "--no-encrypt", "--to", f"file://{folder}/backup")[0] == 0, "the trial is void: no backup")
+        need(c.run("west-1", "backup", "create", "--no-encrypt", "--to", folder_bucket(f"{folder}/backup"))[0] == 0, "the trial is void: no backup")
     with real(shards=1, regions=("west", "east")) as c:
         need(c.run("west-1", "restore", "--from", f"file://{folder}/backup")[0] == 0, "the trial is void: no restore")
         if not shop(c, program):

@@ -3,7 +3,7 @@ someone with no key must be unable to read the backup. With --control the comman
 from lib.backups import *
 
 with real(shards=1, tls=True, regions=("west", "east")) as c:
-    url, key = f"file://{c.dir}/backup", f"{c.dir}/key"
+    url, key = folder_bucket(f"{c.dir}/backup"), f"{c.dir}/key"
     with open(key, "w") as f:
         f.write(os.urandom(32).hex())
     ask(c, "west-1", "SET", "address", "Tulip-Street-7741")

@@ -8,7 +8,7 @@ os.environ["XDG_CACHE_HOME"] = (notes := tempfile.TemporaryDirectory()).name + "
 with real(shards=2, regions=("west", "east"), port=15200) as target:
     os.environ["XDG_CACHE_HOME"] = notes.name + "/source"
     with real(shards=1, regions=("west", "east")) as source:
-        keys, url, saved = [f"order:{{{i}}}" for i in range(1000)], f"file://{notes.name}/backup", 1000 if control else 700
+        keys, url, saved = [f"order:{{{i}}}" for i in range(1000)], folder_bucket(f"{notes.name}/backup"), 1000 if control else 700
         source.conn("west-1").load(("SET", key, "paid") for key in keys[:saved])
         need(source.run("west-1", "backup", "create", "--no-encrypt", "--to", url)[0] == 0, "the trial is void: no backup")
         source.conn("west-1").load(("SET", key, "paid") for key in keys[saved:])

@@ -20,7 +20,7 @@ def load(name):
         conn.pipeline([(verb, u) for u in users for verb in ("GET", "INCR")] + hot)
 
 
-with tempfile.TemporaryDirectory() as folder, real(tls=True, shards=3, top=f'[backup]\nto = "file://{folder}/backup"') as c:
+with tempfile.TemporaryDirectory() as folder, real(tls=True, shards=3, top=f'[backup]\nto = "{folder_bucket(f"{folder}/backup")}"') as c:
     targets = [f"127.0.0.1:{c.port(n) + 2}" for n in c.names()]
     with open(f"{folder}/prometheus.yml", "w") as f:
         json.dump({"global": {"scrape_interval": "2s", "evaluation_interval": "2s"}, "rule_files": [os.path.abspath("deploy/alerts.yml")],

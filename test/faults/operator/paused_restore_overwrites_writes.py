@@ -6,7 +6,7 @@ keys = [f"balance:{{u{i}}}" for i in range(3000)]
 with tempfile.TemporaryDirectory() as backup:
     with real(shards=2) as c:
         c.conn("west-1").load(("SET", k, "old") for k in keys)
-        subprocess.run([c.binary, "backup", "create", "--no-encrypt", "--to", f"file://{backup}", "--addr", c.addr("west-1")], check=True)
+        subprocess.run([c.binary, "backup", "create", "--no-encrypt", "--to", folder_bucket(backup), "--addr", c.addr("west-1")], check=True)
     with real(shards=2) as c:
         restore = [c.binary, "restore", "--from", f"file://{backup}", "--addr", c.addr("west-1")]
         first, conn = subprocess.Popen(restore), c.conn("west-1")

@@ -89,7 +89,7 @@ def judge(c):
     return failed.total() / len(ops)
 
 
-with tempfile.TemporaryDirectory() as bucket, real(tls=True, top=f'[backup]\nto = "file://{bucket}"\nencrypt = false') as c:
+with tempfile.TemporaryDirectory() as bucket, real(tls=True, top=f'[backup]\nto = "{folder_bucket(bucket)}"\nencrypt = false') as c:
     c.gateways["east"] = ["door"]
     c.init()
     c.start("door")

@@ -3,7 +3,7 @@ and its own clients must still read what is written elsewhere. With --control it
 from lib.real import *
 
 with tempfile.TemporaryDirectory() as bucket:
-    with real(regions=("west", "east", "eu", "north"), shards=3, top=f'[backup]\nto = "file://{bucket}"\nencrypt = false\nregion = "north"') as c:
+    with real(regions=("west", "east", "eu", "north"), shards=3, top=f'[backup]\nto = "{folder_bucket(bucket)}"\nencrypt = false\nregion = "north"') as c:
         keys = [f"balance:{{{region}/u{i}}}" for region in c.regions for i in range(25)]
         c.conn("north-1").load(("SET", k, "old") for k in keys)
         time.sleep(20)

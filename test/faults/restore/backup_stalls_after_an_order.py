@@ -6,11 +6,11 @@ start on the snapshots, and the operator follows status. The cluster serves agai
 from lib.folders import *
 
 def prepare(c):
-    c.top = f'[backup]\nto = "file://{c.dir}/backup"\nencrypt = false\n'
+    c.top = f'[backup]\nto = "{folder_bucket(f"{c.dir}/backup")}"\nencrypt = false\n'
     os.mkdir(f"{c.dir}/backup")
 
 with site(prepare, regions=("west", "east"), shards=1) as c:
-    door, nodes, url = c.names()[0], c.names(), f"file://{c.dir}/backup"
+    door, nodes, url = c.names()[0], c.names(), folder_bucket(f"{c.dir}/backup")
     ask = lambda *words: until_answered(lambda: c.conn(door)(*words), 40, f"{words[0]} was refused")
     leaps = lambda: json.loads(c.conn(door)("HS.ADMIN", "STATUS"))["cells"][0]["lanes"][0]["epoch"] % (1 << 36) // 32768
     ask("SET", "order:{west/ann}", "first")

@@ -17,7 +17,7 @@ def trial(binary, folder, west, east, fault, mend):
         print(*words[:2], "exits with", done.returncode, "and says:", (done.stderr + done.stdout).strip().splitlines()[-1])
         return done.returncode
 
-    url, conn = f"file://{folder}/backup", Conn(east)
+    url, conn = folder_bucket(f"{folder}/backup"), Conn(east)
     conn.load([("SET", "old:{us-east/u0}", 1)])
     need(run("backup", "create", "--no-encrypt", "--to", url, "--addr", west) == 0, "the trial is void")
     fault(), time.sleep(5)

@@ -4,7 +4,7 @@
 from lib.backups import *
 
 with real(regions=("west", "east"), shards=1) as old, real(regions=("west", "east"), shards=1, port=14500) as new:
-    url = f"file://{old.dir}/backups"
+    url = folder_bucket(f"{old.dir}/backups")
     back_up = lambda: need(old.run("west-1", "backup", "create", "--no-encrypt", "--to", url)[0] == 0, "the trial is void: no backup")
     restore = lambda *more: need((d := tool(new, "restore", "--from", url, "--addr", new.addr("west-1"), *more)).returncode == 0, "the trial is void: " + said(d))
     order = ("HS.DO", "{ann}", "ONCE", "order-7", "RUN", 3, "RPUSH", "orders:{ann}", "tulips")

@@ -9,7 +9,7 @@ from lib.wall_clock import set_clock
 CART = "cart:{us-west/ann}"
 
 with cluster("--shards", "1") as c:
-    url, conn = f"file://{c.dir}/backup", c.conn("us-west")
+    url, conn = folder_bucket(f"{c.dir}/backup"), c.conn("us-west")
     run = lambda *words: need(subprocess.run([c.binary, *words, "--addr", c.nodes()[0]["addr"]]).returncode == 0, "the trial is void")
     conn.load([("MSET", CART, "kettle", "name:{us-west/ann}", "Ann")])
     c.await_ready(), time.sleep(10)

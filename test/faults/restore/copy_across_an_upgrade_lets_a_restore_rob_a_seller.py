@@ -5,7 +5,7 @@ from lib.backups import *
 import glob
 
 with tempfile.TemporaryDirectory() as folder:
-    url, new = f"file://{folder}/backups", build(folder)
+    url, new = folder_bucket(f"{folder}/backups"), build(folder)
     copies = lambda: sorted(glob.glob(f"{folder}/backups/shards/00000/*"))
     ended = lambda copy: os.path.exists(f"{copy}/copy")
     # The low rate stands for a large shard: a copy takes about a minute.

@@ -5,7 +5,7 @@ from lib.backups import *
 from lib.wall_clock import set_clock
 
 with real(shards=1) as old, real(regions=("west", "east"), shards=1, port=14500) as new:
-    url = f"file://{old.dir}/backups"
+    url = folder_bucket(f"{old.dir}/backups")
     back_up = lambda: need((d := old.run("west-1", "backup", "create", "--no-encrypt", "--to", url))[0] == 0, "the trial is void: " + d[1])
     restore = lambda *more: tool(new, "restore", "--from", url, "--addr", new.addr("west-1"), *more)
     def clocks(ahead):

@@ -8,7 +8,7 @@ from lib.backups import *
 
 ANN, BOB = "paid:{us-west/ann}", "balance:{eu-north/bob}"
 with tempfile.TemporaryDirectory() as backup:
-    url, done = f"file://{backup}", threading.Event()
+    url, done = folder_bucket(backup), threading.Event()
     with cluster("--shards", "2", "--memory", "128MiB") as c:
         def pay(conn):
             while not done.is_set():

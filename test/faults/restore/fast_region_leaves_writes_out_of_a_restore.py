@@ -15,7 +15,7 @@ with cluster("--shards", "2") as c:
     for node in c.nodes("us-west"):
         set_clock(node["pid"], 0 if "--control" in sys.argv else 0.8)
     time.sleep(8), insist("status")
-    url, conn, lost = f"file://{c.dir}/backup", c.conn("us-west"), 0
+    url, conn, lost = folder_bucket(f"{c.dir}/backup"), c.conn("us-west"), 0
     for user in ("us-west/u%d" % i for i in range(5)):
         conn.load([("SET", cart := "cart:{%s}" % user, "kettle")])
         insist("backup", "create", "--no-encrypt", "--to", url)

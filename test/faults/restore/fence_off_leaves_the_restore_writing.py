@@ -10,7 +10,7 @@ keys = ["balance:{u%d}" % i for i in range(60_000)]
 with tempfile.TemporaryDirectory() as backup:
     with real(shards=1, regions=("west", "east")) as c:
         c.conn("west-1").load(("SET", k, 100) for k in keys)
-        need(c.run("west-1", "backup", "create", "--no-encrypt", "--to", f"file://{backup}")[0] == 0, "the trial is void: no backup")
+        need(c.run("west-1", "backup", "create", "--no-encrypt", "--to", folder_bucket(backup))[0] == 0, "the trial is void: no backup")
     with real(shards=1, regions=("west", "east")) as c:
         conn, paused = c.conn("west-1"), "--paused" in sys.argv
         run = subprocess.Popen([c.binary, "restore", "--from", f"file://{backup}", "--addr", c.addr("west-1")], stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)

@@ -4,7 +4,7 @@ With --control, the offers live for an hour."""
 from lib.backups import *
 
 with real(shards=1, regions=("west", "east")) as c:
-    url, keys = f"file://{c.dir}/backups", [f"offer:{{west/seller}}:{i}" for i in range(40_000)]
+    url, keys = folder_bucket(f"{c.dir}/backups"), [f"offer:{{west/seller}}:{i}" for i in range(40_000)]
     words = "restore", "--from", url, "--addr", c.addr("west-1"), "--partition", "west/seller", "--match", "offer:*", "--at", "latest", "--replace"
     end = int(time.time()) + 25
     c.conn("west-1").load((("SET", key, "x" * 200, "EXAT", end + 3600 * control) for key in keys), 500)

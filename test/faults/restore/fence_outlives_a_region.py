@@ -3,7 +3,7 @@ All reads must be refused until the restore has been run again, beside a second 
 from lib.backups import *
 
 with real(shards=1) as c:
-    url, keys = f"file://{c.dir}/backups", [f"order:{{west/seller}}:{i}" for i in range(60_000)]
+    url, keys = folder_bucket(f"{c.dir}/backups"), [f"order:{{west/seller}}:{i}" for i in range(60_000)]
     fill = lambda value: c.conn("west-1").load((("SET", key, value * 40) for key in keys), 500)
     read = lambda at: reply if isinstance(reply := c.conn(at)("MGET", *keys[::1000]), Error) else set(reply)
     restore = lambda: subprocess.Popen([c.binary, "restore", "--from", url, "--addr", c.addr("west-1"), "--partition", "west/seller", "--at", "latest", "--replace"])

@@ -4,7 +4,7 @@ from lib.backups import *
 
 users = [f"seller{i}" for i in range(20)]
 with tempfile.TemporaryDirectory() as folder:
-    url = "file://" + folder
+    url = folder_bucket(folder)
     with real(shards=1) as old:
         def follow():
             process = subprocess.Popen([old.binary, "backup", "create", "--no-encrypt", "--to", url, "--addr", old.addr("west-1"), "--follow"], stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)

@@ -5,7 +5,7 @@ The guests' tags are then used again. Those confirmed writes must stay. With --c
 from lib.backups import *
 
 with tempfile.TemporaryDirectory() as folder:
-    url, keys = f"file://{folder}", ["cart:{guest%s}" % u for u in range(3000)]
+    url, keys = folder_bucket(folder), ["cart:{guest%s}" % u for u in range(3000)]
     with real(shards=1, regions=("west", "east")) as c:
         backup = lambda: need(c.run("west-1", "backup", "create", "--no-encrypt", "--to", url)[0] == 0, "the trial is void: no backup")
         ask(c, "west-1", "SET", "cart:{ann}", "kettle")

@@ -7,7 +7,7 @@ from lib.backups import *
 with tempfile.TemporaryDirectory() as folder:
     with real(shards=2, regions=("west", "east")) as c:
         c.conn("west-1").load(("SET", "cart:{u%d}" % i, "kettle") for i in range(100))
-        need(c.run("west-1", "backup", "create", "--no-encrypt", "--to", f"file://{folder}/a")[0] == 0, "the trial is void: no backup")
+        need(c.run("west-1", "backup", "create", "--no-encrypt", "--to", folder_bucket(f"{folder}/a"))[0] == 0, "the trial is void: no backup")
     with real(shards=2, regions=("west", "east")) as c:
         words = "restore", "--from", f"file://{folder}/a"
         need(c.run("west-1", *words, "--shards", "0")[0] == 0 and ask(c, "west-1", "HS.FENCE", "OFF") == "OK", "the trial is void")
@@ -16,7 +16,7 @@ with tempfile.TemporaryDirectory() as folder:
             ask(c, "west-1", "DEL", "homestead:restore")
         need(c.healthy("west-1") and ask(c, "west-1", "EXISTS", *("cart:{u%d}" % i for i in range(100))) == 100, "the trial is void: keys are missing")
         print("export:", said(export := tool(c, "export", "--addr", c.addr("west-1"))))
-        need(c.run("west-1", "backup", "create", "--no-encrypt", "--to", f"file://{folder}/b")[0] == 0, "the trial is void: no backup")
+        need(c.run("west-1", "backup", "create", "--no-encrypt", "--to", folder_bucket(f"{folder}/b"))[0] == 0, "the trial is void: no backup")
     with real(shards=2, regions=("west", "east")) as c:
         print("restore:", said(restore := tool(c, "restore", "--from", f"file://{folder}/b", "--addr", c.addr("west-1"))))
     sys.exit(export.returncode or restore.returncode)

@@ -8,7 +8,7 @@ buyers, sellers = [f"balance:{{buyer{i}}}" for i in range(200)], [f"balance:{{se
 read = lambda c: until_answered(lambda: c.conn("west-1").pipeline([("GET", k) for k in buyers + sellers]), 20, "the trial is void: no answer")
 total = lambda c: sum(int(v or 0) for v in read(c))
 with tempfile.TemporaryDirectory() as folder:
-    url = f"file://{folder}"
+    url = folder_bucket(folder)
     with real(shards=2, regions=("west", "east")) as c:
         c.conn("west-1").load(("SET", key, 70) for key in buyers)
         c.conn("west-1").load(("INCRBY", sellers[i % 20], 30) if control else ("HS.DO", b, "RUN", 4, "HS.SEND", "INCRBY", sellers[i % 20], 30) for i, b in enumerate(buyers))

@@ -6,7 +6,7 @@ from lib.backups import *
 
 with (tempfile.TemporaryDirectory() as folder, real(shards=1, regions=("west", "east"), port=15200) as new,
       real(None if control else "0afbe02d", shards=1, regions=("west", "east")) as old):
-    url, money = f"file://{folder}", lambda c: [int(ask(c, "west-1", "MGET", f"wallet:{{{u}}}")[0] or 0) for u in ("ann", "bob", "carl")]
+    url, money = folder_bucket(folder), lambda c: [int(ask(c, "west-1", "MGET", f"wallet:{{{u}}}")[0] or 0) for u in ("ann", "bob", "carl")]
 
     def pay(a, b, amount):
         ask(old, "west-1", "HS.DO", f"{{{a}}}", "ONCE", "pay", "RUN", 3, "DECRBY", f"wallet:{{{a}}}", amount, 4, "HS.SEND", "INCRBY", f"wallet:{{{b}}}", amount)

@@ -3,7 +3,7 @@ With --control both run to the end."""
 from lib.backups import *
 
 with real(shards=2) as c:
-    url = f"file://{c.dir}/backups"
+    url = folder_bucket(f"{c.dir}/backups")
     ask(c, "west-1", "SET", "cart:{ann}", "kettle")
     words = [c.binary, "backup", "create", "--no-encrypt", "--to", url, "--addr", c.addr("west-1"), "--follow", "--every", "3s", "--keep", "6s", "--shards"]
     followers = [subprocess.Popen([*words, shard], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) for shard in "01"]

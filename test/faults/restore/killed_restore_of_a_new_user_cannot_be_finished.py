@@ -5,7 +5,7 @@ must finish them. With --control the backup is the cluster's own."""
 from lib.backups import *
 
 with tempfile.TemporaryDirectory() as folder, real(shards=1, regions=("west", "east"), port=15200) as new, real(shards=1, regions=("west", "east")) as old:
-    url, new = f"file://{folder}", old if control else new
+    url, new = folder_bucket(folder), old if control else new
     old.conn("west-1").load((("SET", f"order:{{ann}}:{i}", noise(200)) for i in range(60000)), 1000)
     time.sleep(3)
     need(old.run("west-1", "backup", "create", "--no-encrypt", "--to", url)[0] == 0, "the trial is void: no backup")

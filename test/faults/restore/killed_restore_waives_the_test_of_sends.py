@@ -5,7 +5,7 @@ A restore of all her keys, without --break-sends, must still be refused. With --
 from lib.backups import *
 
 with tempfile.TemporaryDirectory() as folder, real(shards=1, regions=("west", "east"), port=15200) as new, real(shards=1, regions=("west", "east")) as old:
-    url, money = f"file://{folder}", lambda c: [int(ask(c, "west-1", "MGET", f"wallet:{{{u}}}")[0] or 0) for u in ("ann", "bob")]
+    url, money = folder_bucket(folder), lambda c: [int(ask(c, "west-1", "MGET", f"wallet:{{{u}}}")[0] or 0) for u in ("ann", "bob")]
     old.conn("west-1").load((("SET", f"order:{{ann}}:{i}", noise(200)) for i in range(30000)), 1000)
     ask(old, "west-1", "SET", "wallet:{ann}", 100), time.sleep(3)
     need(old.run("west-1", "backup", "create", "--no-encrypt", "--to", url)[0] == 0, "the trial is void: no backup")

@@ -5,7 +5,7 @@ from lib.backups import *
 nft = lambda *words: subprocess.run(["nft", *words], check=True, capture_output=True, text=True).stdout
 isolate("-n")
 with real(shards=1, regions=("west", "east")) as c:
-    url, ports = f"file://{c.dir}/backups", {c.port(n) + more for n in c.names() for more in (0, 10_000)}
+    url, ports = folder_bucket(f"{c.dir}/backups"), {c.port(n) + more for n in c.names() for more in (0, 10_000)}
     read = lambda: ask(c, "west-1", "HS.DO", "{west/ann}", "READ", "strong", "RUN", 3, "MGET", "balance:{west/ann}", "order:{west/ann}")[1][0]
     ask(c, "west-1", "MSET", "photo:{west/ann}", "x" * 150_000, "balance:{west/ann}", 100)
     need(c.run("west-1", "backup", "create", "--no-encrypt", "--to", url)[0] == 0, "the trial is void: no backup")

@@ -3,7 +3,7 @@ a user 10,000 keys with long names and times to live. With --control their names
 from lib.backups import *
 
 with real(shards=1) as c:
-    url = f"file://{c.dir}/backups"
+    url = folder_bucket(f"{c.dir}/backups")
     ask(c, "west-1", "SET", "cart:{ann}", "kettle")
     need(c.run("west-1", "backup", "create", "--no-encrypt", "--to", url)[0] == 0, "the trial is void: no backup")
     ask(c, "west-1", "DEL", "cart:{ann}")

@@ -4,7 +4,7 @@ from lib.backups import *
 import glob
 
 with tempfile.TemporaryDirectory() as folder:
-    url = "file://" + folder
+    url = folder_bucket(folder)
     with real(shards=1) as old:
         create = lambda: need(old.run("west-1", "backup", "create", "--no-encrypt", "--to", url)[0] == 0, "the trial is void: no backup")
         ask(old, "west-1", "SET", "card:{ann}", "secret")

@@ -5,7 +5,7 @@ With --control the other region does the backup's work."""
 from lib.backups import *
 
 with tempfile.TemporaryDirectory() as folder:
-    with real(shards=4, size=4, regions=("west", "east"), top=f'[backup]\nto = "file://{folder}"\nencrypt = false\nregion = "{"east" if control else "west"}"') as c:
+    with real(shards=4, size=4, regions=("west", "east"), top=f'[backup]\nto = "{folder_bucket(folder)}"\nencrypt = false\nregion = "{"east" if control else "west"}"') as c:
         for name in c.regions["west"]:
             time.sleep(15)
             need(c.run("west-1", "nodes", "drain", name)[0] == 0, "the trial is void: no drain")

@@ -5,7 +5,7 @@ from lib.backups import *
 users = [f"{'' if control else 'east/'}u{i}" for i in range(20)]
 homes = lambda c: [c.conn("eu-1").home(f"{{{user}}}")["lane"] for user in users]
 with tempfile.TemporaryDirectory() as folder:
-    url = "file://" + folder
+    url = folder_bucket(folder)
     with real(shards=2) as old:
         for user in users:
             ask(old, "west-1", "SET", f"cart:{{{user}}}", "kettle")

@@ -3,7 +3,7 @@ Nor may `restore --match` from a backup of that moment. With --control the resto
 from lib.backups import *
 
 with tempfile.TemporaryDirectory() as folder:
-    url = f"file://{folder}/first"
+    url = folder_bucket(f"{folder}/first")
     with real(shards=2, regions=("west", "east")) as c:
         c.conn("west-1").load(("SET", "order:{%s}" % u, "paid") for u in range(200))
         need(c.run("west-1", "backup", "create", "--no-encrypt", "--to", url)[0] == 0, "the trial is void: no backup")
@@ -14,7 +14,7 @@ with tempfile.TemporaryDirectory() as folder:
         narrow = tool(c, "export", "--addr", c.addr("west-1"), "--match", "order:*")
         print(f"export --match: exit {narrow.returncode}, with {len(narrow.stdout.splitlines())} of 200 orders:", narrow.stderr.splitlines()[-1])
         wrong = narrow.returncode == 0 and len(narrow.stdout.splitlines()) != 200
-        second = c.run("west-1", "backup", "create", "--no-encrypt", "--to", url := f"file://{folder}/second")[0] == 0
+        second = c.run("west-1", "backup", "create", "--no-encrypt", "--to", url := folder_bucket(f"{folder}/second"))[0] == 0
     if second:
         with real(shards=2, regions=("west", "east")) as c:
             done = tool(c, "restore", "--from", url, "--addr", c.addr("west-1"), "--match", "*", "--other-cluster")

@@ -7,7 +7,7 @@ from lib.backups import *
 isolate("-n")
 os.environ["XDG_CACHE_HOME"] = (notes := tempfile.TemporaryDirectory()).name + "/notes"
 with real(shards=2, regions=("west", "east")) as c:
-    url = f"file://{notes.name}/backup"
+    url = folder_bucket(f"{notes.name}/backup")
     c.conn("west-1").load(("SET", f"order:{{{i}}}", "paid") for i in range(100))
     need(c.run("west-1", "backup", "create", "--no-encrypt", "--to", url)[0] == 0, "the trial is void: no backup")
     c.power_off(*c.names(), sig=signal.SIGKILL)

@@ -3,7 +3,7 @@
 from lib.backups import *
 
 with tempfile.TemporaryDirectory() as folder:
-    url = f"file://{folder}"
+    url = folder_bucket(folder)
     with real(regions=("west", "east"), shards=2) as old:
         ask(old, "west-1", "SET", "address:{ann}", "secret")
         need(old.run("west-1", "backup", "create", "--no-encrypt", "--to", url)[0] == 0, "the trial is void: no backup")

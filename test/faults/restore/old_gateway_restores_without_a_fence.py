@@ -6,7 +6,7 @@ user's balance, which is 100 before and in the backup, and adds to it if it find
 from lib.backups import *
 
 with tempfile.TemporaryDirectory() as folder, real("0afbe02d", regions=("west", "east"), shards=2) as c:
-    new, url, key = build(folder), f"file://{folder}/backups", "balance:{west/ann}"
+    new, url, key = build(folder), folder_bucket(f"{folder}/backups"), "balance:{west/ann}"
     c.gateways["west"] = ["door"]
     c.init()
     c.start("door", binary=new if control else None)

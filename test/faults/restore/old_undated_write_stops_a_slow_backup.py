@@ -8,7 +8,7 @@ from lib.backups import *
 from lib.wall_clock import set_clock
 
 with real(shards=1, regions=("west", "east")) as c:
-    url, conn = f"file://{c.dir}/backup", c.conn("west-1")
+    url, conn = folder_bucket(f"{c.dir}/backup"), c.conn("west-1")
     create = lambda: tool(c, "backup", "create", "--no-encrypt", "--to", url, "--addr", c.addr("west-1"), timeout=400)
     conn.load([("SET", "a:{west/u}", 1)])
     need(create().returncode == 0, "the trial is void: no backup")

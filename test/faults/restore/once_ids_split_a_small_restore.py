@@ -3,7 +3,7 @@ One key is restored while a client reads it. With --control the sales have no id
 from lib.backups import *
 
 with real(shards=1) as c:
-    url, key = f"file://{c.dir}/backups", "price:{west/seller}"
+    url, key = folder_bucket(f"{c.dir}/backups"), "price:{west/seller}"
     ask(c, "west-1", "SET", key, 100)
     c.conn("west-1").load((("HS.DO", key, *(() if control else ("ONCE", f"sale-{i}")), "RUN", 2, "INCR", "sold:{west/seller}") for i in range(30_000)), 200)
     need(c.run("west-1", "backup", "create", "--no-encrypt", "--to", url)[0] == 0, "the trial is void: no backup")

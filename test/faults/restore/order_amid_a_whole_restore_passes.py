@@ -5,7 +5,7 @@ The same command must then write that shard's users again, or fail. With --contr
 from lib.backups import *
 
 with tempfile.TemporaryDirectory() as folder:
-    url, keys = f"file://{folder}", ["order:{%s}" % u for u in range(400)]
+    url, keys = folder_bucket(folder), ["order:{%s}" % u for u in range(400)]
     with real(shards=4, regions=("west", "east")) as c:
         c.conn("west-1").load(("SET", key, "paid") for key in keys)
         need(c.run("west-1", "backup", "create", "--no-encrypt", "--to", url)[0] == 0, "the trial is void: no backup")

@@ -5,7 +5,7 @@ That must be refused, and the total stay 100. With --control the shop moves by a
 from lib.backups import *
 
 with tempfile.TemporaryDirectory() as folder, real(shards=1, regions=("west", "east"), port=15200) as new, real(shards=1, regions=("west", "east")) as old:
-    url, balances = f"file://{folder}", lambda c: [int(ask(c, "west-1", "GET", f"balance:{{{u}}}") or 0) for u in ("ann", "bob")]
+    url, balances = folder_bucket(folder), lambda c: [int(ask(c, "west-1", "GET", f"balance:{{{u}}}") or 0) for u in ("ann", "bob")]
 
     def pay(n):
         ask(old, "west-1", "HS.DO", "{ann}", "ONCE", f"pay-{n}", "RUN", 3, "DECRBY", "balance:{ann}", n, 4, "HS.SEND", "INCRBY", "balance:{bob}", n)

@@ -4,7 +4,7 @@ as nobody has erased her since, so that her order can be restored after a mistak
 from lib.backups import *
 
 with real(regions=("west", "east"), shards=1) as old, real(regions=("west", "east"), shards=1, port=14500) as c:
-    theirs, ours = f"file://{old.dir}/backups", f"file://{c.dir}/backups"
+    theirs, ours = folder_bucket(f"{old.dir}/backups"), folder_bucket(f"{c.dir}/backups")
     ask(old, "west-1", "SET", "name:{ann}", "Ann")
     control or ask(old, "west-1", "HS.ERASE", "{ann}")
     ask(old, "west-1", "MSET", "name:{ann}", "Ann", "wishes:{ann}", "kettle")

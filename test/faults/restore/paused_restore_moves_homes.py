@@ -6,7 +6,7 @@ from lib.backups import *
 
 keys = [f"balance:{{u{i}}}" for i in range(200)]
 with tempfile.TemporaryDirectory() as folder:
-    url = f"file://{folder}"
+    url = folder_bucket(folder)
     with real(shards=1, regions=("west", "east", "eu")) as c:
         c.conn("east-1").load(("SET", key, 1) for key in keys)
         c.conn("east-1").load(("HS.MOVE", key, "east", "PIN") for key in keys)

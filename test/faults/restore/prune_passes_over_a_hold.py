@@ -7,7 +7,7 @@ from lib.backups import *
 from lib.wall_clock import set_clock
 
 with tempfile.TemporaryDirectory() as folder:
-    url, moment = f"file://{folder}", None
+    url, moment = folder_bucket(folder), None
     with real(shards=2, regions=("west", "east")) as c:
         for hours in -120, -115, 0:
             for p in c.procs.values():

@@ -6,7 +6,7 @@ and adds another. 8 s later, the operator restores --match 'coupon:*' --replace.
 from lib.backups import *
 
 with real(shards=1, regions=("west", "east")) as c:
-    url, keys = f"file://{c.dir}/backups", [f"coupon:{{{u}}}:{i}" for u in ("ann", "bob") for i in (1, 2)]
+    url, keys = folder_bucket(f"{c.dir}/backups"), [f"coupon:{{{u}}}:{i}" for u in ("ann", "bob") for i in (1, 2)]
     ask(c, "west-1", "SET", keys[0], 5, "EX", 3600 if control else 8)
     ask(c, "west-1", "SET", keys[2], 5, "EX", 3600)
     need(c.run("west-1", "backup", "create", "--no-encrypt", "--to", url)[0] == 0 and keys[0] in tool(c, "export", "--from", url).stdout, "the trial is void")

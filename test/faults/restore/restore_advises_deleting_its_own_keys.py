@@ -10,7 +10,7 @@ with tempfile.TemporaryDirectory() as backup:
     with real(shards=1, regions=("west", "east")) as c:
         c.conn("west-1").load((("HSET", k, *(w for i in range(1500) for w in (i, "kettle"))) for k in keys), batch=10)
         c.conn("west-1").load(("SET", "cart:{small%d}" % i, "kettle") for i in range(20_000))
-        need(c.run("west-1", "backup", "create", "--no-encrypt", "--to", f"file://{backup}")[0] == 0, "the trial is void: no backup")
+        need(c.run("west-1", "backup", "create", "--no-encrypt", "--to", folder_bucket(backup))[0] == 0, "the trial is void: no backup")
     with real(shards=1, regions=("west", "east")) as c:
         words, conn = [c.binary, "restore", "--from", f"file://{backup}", "--addr", c.addr("west-1")], c.conn("west-1")
         begin = lambda: subprocess.Popen(words, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)

@@ -3,7 +3,7 @@ remaining regions must keep those homes and pins, and an export must name them. 
 from lib.backups import *
 
 with tempfile.TemporaryDirectory() as folder, real(regions=("west", "east", "eu", "asia"), shards=2) as c:
-    url, first = f"file://{folder}/backups", "east" if control else "eu"
+    url, first = folder_bucket(f"{folder}/backups"), "east" if control else "eu"
     ask(c, "west-1", "SET", "cart:{pinned}", 1), ask(c, "west-1", "SET", "cart:{plain}", 1)
     ask(c, "west-1", "HS.MOVE", "{pinned}", first, "PIN"), ask(c, "west-1", "HS.MOVE", "{plain}", first)
     need(c.run("west-1", "regions", "remove", "eu")[0] == 0, "the trial is void: the region was not removed")

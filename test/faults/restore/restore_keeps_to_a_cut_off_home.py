@@ -6,7 +6,7 @@ from lib.backups import *
 
 KEY = "cart:{us-west/ann}"
 with cluster("--shards", "1", "--memory", "128MiB") as c:
-    url, east = f"file://{c.dir}/backup", c.nodes("us-east")[0]["addr"]
+    url, east = folder_bucket(f"{c.dir}/backup"), c.nodes("us-east")[0]["addr"]
     c.conn("us-west").load([("SET", KEY, "kettle")])
     need(tool(c, "backup", "create", "--no-encrypt", "--to", url, "--addr", east).returncode == 0, "the trial is void: no backup")
     c.fault("kill" if control else "cut", "us-west"), time.sleep(5)

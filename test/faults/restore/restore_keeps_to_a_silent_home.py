@@ -5,7 +5,7 @@ The restore must finish within 150 s, and so let the user's clients in again. Wi
 from lib.backups import *
 
 with real(shards=3) as c:
-    url, key = f"file://{c.dir}/backups", "balance:{eu/seller}"
+    url, key = folder_bucket(f"{c.dir}/backups"), "balance:{eu/seller}"
     c.conn("eu-1").load([("SET", key, 100), *(("SET", f"offer:{{eu/seller}}:{i}", "x" * 200) for i in range(40_000))], 500)
     need(c.run("west-1", "backup", "create", "--no-encrypt", "--to", url)[0] == 0, "the trial is void: no backup")
     balance = lambda: c.conn("west-1").do(key, ("GET", key), options=("READ", "bounded"))

@@ -5,7 +5,7 @@ With --control there is no feed."""
 from lib.backups import *
 
 with tempfile.TemporaryDirectory() as folder:
-    url, new = f"file://{folder}/backup", build(folder)
+    url, new = folder_bucket(f"{folder}/backup"), build(folder)
     with real("0afbe02d", shards=2, regions=("west", "east")) as c:
         control or ask(c, "west-1", "HS.FEED", "CREATE", "orders", "MATCH", "order:*")
         c.conn("west-1").load(("SET", "balance:{%s}" % u, 100) for u in range(20_000))

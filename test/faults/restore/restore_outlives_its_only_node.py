@@ -3,7 +3,7 @@ With --control it lives."""
 from lib.backups import *
 
 with tempfile.TemporaryDirectory() as folder, real(shards=1, regions=("west", "east"), port=14300) as c:
-    url, users = f"file://{folder}", 40_000
+    url, users = folder_bucket(folder), 40_000
     with real(shards=1, regions=("west", "east")) as old:
         old.conn("west-1").load((("SET", f"{{west/{i}}}", 1) for i in range(users)), 500)
         need(old.run("west-1", "backup", "create", "--no-encrypt", "--to", url)[0] == 0, "the trial is void: no backup")

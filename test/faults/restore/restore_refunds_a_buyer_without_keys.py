@@ -5,7 +5,7 @@ the old cluster's backup. That must be refused, or both have the ticket. She had
 from lib.backups import *
 
 with tempfile.TemporaryDirectory() as folder, real(shards=1, regions=("west", "east"), port=15200) as new, real(shards=1, regions=("west", "east")) as old:
-    url, tickets = f"file://{folder}", lambda c: [ask(c, "west-1", "SMEMBERS", f"tickets:{{{u}}}") for u in ("ann", "bob")]
+    url, tickets = folder_bucket(folder), lambda c: [ask(c, "west-1", "SMEMBERS", f"tickets:{{{u}}}") for u in ("ann", "bob")]
 
     def give(seat):
         ask(old, "west-1", "HS.DO", "{ann}", "ONCE", seat, "RUN", 3, "SREM", "tickets:{ann}", seat, 4, "HS.SEND", "SADD", "tickets:{bob}", seat)

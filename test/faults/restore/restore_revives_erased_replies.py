@@ -3,7 +3,7 @@ There a repeat of a ONCE id from before the second erasure must get ERASED. With
 from lib.operator_kit import *
 
 with real(regions=("west", "east"), shards=1) as c:
-    url, key = f"file://{c.dir}/backups", "address:{ann}"
+    url, key = folder_bucket(f"{c.dir}/backups"), "address:{ann}"
     request = lambda cluster: cluster.conn("west-1").do(key, ("INCR", "orders:{ann}"), ("GET", key), options=("ONCE", "order-1"))
     c.conn("west-1").load((("SET", f"order:{{u{i}}}", os.urandom(4000).hex()) for i in range(2500)), 100)
     ask(c, "west-1", "HS.ERASE", "{carl}" if control else "{ann}")

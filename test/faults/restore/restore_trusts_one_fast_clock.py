@@ -10,7 +10,7 @@ from lib.wall_clock import set_clock
 keys = ["cart:{us-east/u%d}" % i for i in range(100)]
 
 with cluster("--shards", "2") as c:
-    url, conn, node = f"file://{c.dir}/backup", c.conn("us-east"), c.nodes("us-west")[0]
+    url, conn, node = folder_bucket(f"{c.dir}/backup"), c.conn("us-east"), c.nodes("us-west")[0]
     begin = lambda *words: subprocess.Popen([c.binary, *words, "--addr", node["addr"]], stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
     conn.load(("SET", key, "kettle", "EX", 3600) for key in keys)
     conn.load(("SET", "name:" + key[5:], "Ann") for key in keys)

@@ -4,7 +4,7 @@ from lib.backups import *
 
 old = "--old" in sys.argv
 with real("0afbe02d" if old else None, shards=2, regions=("west", "east")) as c:
-    url = f"file://{c.dir}/backups"
+    url = folder_bucket(f"{c.dir}/backups")
     total = lambda: sum(int(ask(c, "west-1", "GET", user)) for user in ("ann", "bob"))
     restore = lambda user, *more: tool(c, "restore", "--from", url, "--addr", c.addr("west-1"), "--partition", user, "--at", "latest", "--replace", *more)
 

@@ -4,7 +4,7 @@ With --control, the offers live for an hour."""
 from lib.backups import *
 
 with tempfile.TemporaryDirectory() as folder, real(shards=1, regions=("west", "east"), port=14300) as c:
-    url, keys = f"file://{folder}", [f"offer:{{west/seller}}:{i}" for i in range(40_000)]
+    url, keys = folder_bucket(folder), [f"offer:{{west/seller}}:{i}" for i in range(40_000)]
     with real(shards=1, regions=("west", "east")) as old:
         end = int(time.time()) + 35
         old.conn("west-1").load((("SET", key, "x" * 200, "EXAT", end + 3600 * control) for key in keys), 500)

@@ -7,7 +7,7 @@ from lib.backups import *
 
 folders = "--folders" in sys.argv
 with real(regions=("west", "east"), shards=1) as old, contextlib.ExitStack() as stack:
-    url = f"file://{old.dir}/backups"
+    url = folder_bucket(f"{old.dir}/backups")
     back_up = lambda: need(old.run("west-1", "backup", "create", "--no-encrypt", "--to", url)[0] == 0, "the trial is void: no backup")
     ask(old, "west-1", "SET", "name:{ann}", "Ann")
     control or ask(old, "west-1", "HS.ERASE", "{ann}")

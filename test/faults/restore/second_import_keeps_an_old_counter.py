@@ -5,7 +5,7 @@ Ann is then restored from the old cluster's backup, without --break-sends. That 
 from lib.backups import *
 
 with tempfile.TemporaryDirectory() as folder, real(shards=1, regions=("west", "east"), port=15200) as new, real(shards=1, regions=("west", "east")) as old:
-    url, money = f"file://{folder}", lambda c: [int(ask(c, "west-1", "MGET", f"wallet:{{{u}}}")[0] or 0) for u in ("ann", "bob")]
+    url, money = folder_bucket(folder), lambda c: [int(ask(c, "west-1", "MGET", f"wallet:{{{u}}}")[0] or 0) for u in ("ann", "bob")]
     words = ["import", "--from", "redis://" + old.addr("west-1"), "--addr", new.addr("west-1")]
 
     def pay(amount):

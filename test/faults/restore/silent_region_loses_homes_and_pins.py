@@ -4,7 +4,7 @@ from lib.backups import *
 
 users = [f"seller{i}" for i in range(20)]
 with tempfile.TemporaryDirectory() as folder:
-    url = "file://" + folder
+    url = folder_bucket(folder)
     with real(shards=2) as old:
         for user in users:
             ask(old, "eu-1", "SET", f"stock:{{{user}}}", 5)

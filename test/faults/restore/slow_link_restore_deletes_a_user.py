@@ -3,7 +3,7 @@ Afterwards the seller must have either the old keys or the restored ones. With -
 from lib.operator_kit import *
 
 with cluster() as c:
-    url, addr, keys = f"file://{c.dir}/backups", c.nodes("eu-west")[0]["addr"], [f"order:{{eu-west/seller}}:{i}" for i in range(4000)]
+    url, addr, keys = folder_bucket(f"{c.dir}/backups"), c.nodes("eu-west")[0]["addr"], [f"order:{{eu-west/seller}}:{i}" for i in range(4000)]
     present = lambda: sum(until_answered(lambda: c.conn("eu-west")("EXISTS", *keys[i:i + 500]), 30, "the trial is void") for i in range(0, len(keys), 500))
     c.conn("eu-west").load((("SET", k, os.urandom(2000).decode(errors="surrogateescape")) for k in keys), 100)
     need(tool(c, "backup", "create", "--no-encrypt", "--to", url, "--addr", addr).returncode == 0, "the trial is void: no backup")

@@ -9,7 +9,7 @@ with real("0afbe02d", shards=1, regions=("west", "east")) as c:
     c.binary, group, seen = build(c.dir), 4242, set()  # by that group, the firewall knows the restore's packets
     for n in c.names():
         c.stop(n), c.start(n), need(c.ready(n), "the trial is void: a node is not ready")
-    url = f"file://{c.dir}/backups"
+    url = folder_bucket(f"{c.dir}/backups")
     ask(c, "west-1", "MSET", "photo:{west/ann}", "x" * 150_000, "balance:{west/ann}", 100)
     need(c.run("west-1", "backup", "create", "--no-encrypt", "--to", url)[0] == 0, "the trial is void: no backup")
     nft(f"table inet cut {{ chain leaving {{ type filter hook output priority 0; meta skgid {group} meta length > 8000 counter drop; }}; }}")

@@ -6,7 +6,7 @@ With --control the operator repeats the killed command instead, as status used t
 from lib.backups import *
 
 with real(shards=1, regions=("west", "east")) as c:
-    url, key = f"file://{c.dir}/backups", "balance:{west/seller}"
+    url, key = folder_bucket(f"{c.dir}/backups"), "balance:{west/seller}"
     restore = "restore", "--from", url, "--addr", c.addr("west-1"), "--at", "latest", "--replace"
     c.conn("west-1").load((("SET", f"offer:{{west/seller}}:{i}", "x" * 200) for i in range(40_000)), 500)
     ask(c, "west-1", "SET", key, 100)

@@ -10,6 +10,6 @@ with real(regions=("west", "east"), shards=1) as c:
             time.sleep(1)
             export.send_signal(signal.SIGINT)
         export.wait()
-    done = tool(c, "backup", "create", "--no-encrypt", "--to", f"file://{c.dir}/backups", "--addr", c.addr("west-1"))
+    done = tool(c, "backup", "create", "--no-encrypt", "--to", folder_bucket(f"{c.dir}/backups"), "--addr", c.addr("west-1"))
     print(said(done))
     need(done.returncode == 0, "no backup can be made")

@@ -3,7 +3,7 @@ Two runs of it overlap, as those of two machines with one timetable do. With --c
 from lib.backups import *
 
 with real(shards=1) as c:
-    url, done = f"file://{c.dir}/backups", threading.Event()
+    url, done = folder_bucket(f"{c.dir}/backups"), threading.Event()
     running = threading.Event()
 
     def write(region, pause):

@@ -12,8 +12,8 @@ keys, by_command = ["cart:{west/u%d}" % i for i in range(100)], "--by-command" i
 now = lambda: time.strftime("%FT%TZ", time.gmtime())
 
 with tempfile.TemporaryDirectory() as folder, \
-        real(regions=("west", "east"), shards=2, top="" if by_command else f'[backup]\nto = "file://{folder}"\nencrypt = false') as c:
-    url, conn = f"file://{folder}", c.conn("west-1")
+        real(regions=("west", "east"), shards=2, top="" if by_command else f'[backup]\nto = "{folder_bucket(folder)}"\nencrypt = false') as c:
+    url, conn = folder_bucket(folder), c.conn("west-1")
     skew = lambda by: [set_clock(c.procs[n].pid, by) for n in c.regions["west"]]
     back_up = lambda: need(c.run("west-1", "backup", "create", "--no-encrypt", "--to", url)[0] == 0, "the trial is void") if by_command else time.sleep(10)
     conn.load(("MSET", key, "kettle", "name:" + key[5:], "Ann") for key in keys)

@@ -21,7 +21,7 @@ class Hosts(Real):
             super().start(n, binary=wrapper)
 
 
-url = f"file://{share.name}/homestead"
+url = folder_bucket(f"{share.name}/homestead")
 with started(Hosts, shards=1, top=f'[backup]\nto = "{url}"\nencrypt = false') as c:
     key = "balance:{ann}"
     ask(c, "east-1", "SET", key, "old")

@@ -5,7 +5,7 @@ import glob
 
 with real(shards=1) as c:
     folder = f"{c.dir}/backups"
-    url, wrong = "file://" + folder, 0
+    url, wrong = folder_bucket(folder), 0
     create = lambda *words: need(c.run("west-1", "backup", "create", "--no-encrypt", "--to", url, *words)[0] == 0, "the trial is void: no backup")
     ask(c, "west-1", "SET", "balance:{ann}", "monday")
     create()

@@ -3,7 +3,7 @@ With --control they keep everything."""
 from lib.backups import *
 
 with tempfile.TemporaryDirectory() as folder:
-    url = "file://" + folder
+    url = folder_bucket(folder)
     with real(shards=4, top=f'[backup]\nto = "{url}"\nencrypt = false\nevery = "2s"\nkeep = "{"1h" if control else "8s"}"\n') as c:
         c.conn("west-1").load((("SET", f"cart:{{u{i}}}", os.urandom(200).hex()) for i in range(30_000)), 500)
         time.sleep(8)

@@ -17,7 +17,7 @@ def restore(c):
 
 
 with tempfile.TemporaryDirectory() as folder:
-    url = f"file://{folder}"
+    url = folder_bucket(folder)
     with real(shards=2, regions=("west", "east")) as c:
         backup = lambda: need(c.run("west-1", "backup", "create", "--no-encrypt", "--to", url)[0] == 0, "the trial is void: no backup")
         pay = lambda some: c.conn("west-1").load((("HS.DO", b, "ONCE", "order-1", "RUN", 3, "DECRBY", b, 30, 4, "HS.SEND", "INCRBY", sellers[i % 20], 30) for i, b in enumerate(some)), 500)

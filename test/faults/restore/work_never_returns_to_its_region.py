@@ -3,7 +3,7 @@ With --control it is not. strace shows which nodes write to the backup's folder.
 from lib.backups import *
 
 need(shutil.which("strace"), "the trial is void: it needs strace")
-with tempfile.TemporaryDirectory() as folder, real(shards=2, top=f'[backup]\nto = "file://{folder}"\nregion = "eu"\nevery = "20s"\n') as c:
+with tempfile.TemporaryDirectory() as folder, real(shards=2, top=f'[backup]\nto = "{folder_bucket(folder)}"\nregion = "eu"\nevery = "20s"\n') as c:
     def writers():
         watch = lambda n: subprocess.Popen(["timeout", "6", "strace", "-fqq", "-e", "trace=%file", "-o", f"{c.dir}/{n}.calls", "-p", str(c.procs[n].pid)], stderr=subprocess.DEVNULL)
         for tracer in [watch(n) for n in c.names()]:

@@ -17,7 +17,7 @@ class Machines(Site):
 
     def within(self, n, *command):
         if "history_bucket" not in (text := open(self.config(n)).read()):
-            open(self.config(n), "w").write(f'history_bucket = "file://{self.dir}/bucket"\n{text}')
+            open(self.config(n), "w").write(f'history_bucket = "{folder_bucket(f"{self.dir}/bucket")}"\n{text}')
         return self.network + super().within(n, *command)
 
 

@@ -13,7 +13,7 @@ class WithBucket(Real):
         for n in names:
             path = f"{self.dir}/homestead-config/{n}/homestead.toml"
             if "history_bucket" not in (text := open(path).read()):
-                open(path, "w").write(f'history_bucket = "file://{scratch}/bucket-{n[:-2]}"\n{text}')
+                open(path, "w").write(f'history_bucket = "{folder_bucket(f"{scratch}/bucket-{n[:-2]}")}"\n{text}')
             os.makedirs(shm := f"{self.dir}/shm/{n}", exist_ok=True)
             self.procs[n] = subprocess.Popen(["unshare", "-m", "sh", "-c", f"mount --bind {shm} /dev/shm; exec {self.binary} node --config {path}"],
                                              stderr=open(f"{self.dir}/{n}.log", "a"),

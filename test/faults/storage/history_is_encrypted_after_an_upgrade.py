@@ -53,7 +53,7 @@ with real("0afbe02d", regions=("west", "east"), shards=1) as c:
     old, new = c.binary, build(c.dir)
     for n in c.names():
         text = open(path := f"{c.dir}/homestead-config/{n}/homestead.toml").read()
-        open(path, "w").write(f'history_bucket = "file://{c.dir}/bucket"\n{text}')
+        open(path, "w").write(f'history_bucket = "{folder_bucket(f"{c.dir}/bucket")}"\n{text}')
     restart(old)
     order_more(6000)
     restart(new)

@@ -7,7 +7,7 @@ def use_bucket(name, *nodes):
     c.stop(*nodes)
     for n in nodes:
         text = re.sub(r"history_bucket.*\n", "", open(c.config(n)).read())
-        open(c.config(n), "w").write(f'history_bucket = "file://{c.dir}/{name}"\n{text}')
+        open(c.config(n), "w").write(f'history_bucket = "{folder_bucket(f"{c.dir}/{name}")}"\n{text}')
     c.start(*nodes)
 
 

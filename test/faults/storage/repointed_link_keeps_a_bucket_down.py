@@ -11,13 +11,13 @@ with tempfile.TemporaryDirectory() as folder:
     run("mount", "--bind", f"{folder}/volume", f"{folder}/old")
     os.symlink(f"{folder}/old", link := f"{folder}/link")
     try:
-        with history_in(f"file://{link}/history") as c:
+        with history_in(folder_bucket(f"{link}/history")) as c:
             run("mount", "--bind", f"{folder}/volume", f"{folder}/new")
             os.symlink(f"{folder}/new", link + "2"), os.rename(link + "2", link)
             control or run("umount", "--lazy", f"{folder}/old")
             read_for_a_while(c)
             time.sleep(15)
-            failing = {n: found[-1][:400] for n in c.names() if (found := re.findall(".*no longer mounted.*", open(f"{c.dir}/{n}.log").read()))}
+            failing = {n: found[-1][:400] for n in c.names() if (found := re.findall(".*has no file homestead-bucket.*", open(f"{c.dir}/{n}.log").read()))}
             claims = sorted(round(time.time() - os.stat(p).st_mtime) for p in glob.glob(f"{link}/history/**/*.claim-*", recursive=True))
             print("refusing:", *failing, "; seconds since each claim was renewed, normally under 5:", claims)
             need(not failing, "nodes refuse a bucket that is whole")

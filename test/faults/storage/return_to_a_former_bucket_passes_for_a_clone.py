@@ -8,7 +8,7 @@ with real(regions=("west", "east"), shards=1) as c:
     text = open(path := f"{c.dir}/homestead-config/{n}/homestead.toml").read()
     for bucket in "first", "first" if "--control" in sys.argv else "second", "first":
         c.power_off(n)
-        open(path, "w").write(f'history_bucket = "file://{c.dir}/{bucket}"\n{text}')
+        open(path, "w").write(f'history_bucket = "{folder_bucket(f"{c.dir}/{bucket}")}"\n{text}')
         c.start(n)
         need(c.ready(n, 60), "the trial is void: the node is not ready")
         time.sleep(18)

@@ -16,7 +16,7 @@ with tempfile.TemporaryDirectory() as folder:
         run("mount", "--bind", share, share)
     run("mount", "--bind", volume, share)
     try:
-        with history_in(f"file://{share if control or stacked else link}/history") as c:
+        with history_in(folder_bucket(f"{share if control or stacked else link}/history")) as c:
             run("umount", "--lazy", share)
             read_for_a_while(c)
             print("the disk beneath has", beneath := os.listdir(share))

@@ -9,7 +9,7 @@ with tempfile.TemporaryDirectory() as folder:
     unmount = lambda: subprocess.run(["umount", "--lazy", share], check=True)
     mount()
     try:
-        with history_in(f"file://{share}/history") as c:
+        with history_in(folder_bucket(f"{share}/history")) as c:
             unmount()
             read_for_a_while(c)
             beneath = os.listdir(share)

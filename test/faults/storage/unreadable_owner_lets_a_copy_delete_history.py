@@ -17,7 +17,7 @@ class WithBucket(Real):
         for n in names:
             path = f"{self.dir}/homestead-config/{n}/homestead.toml"
             if "history_bucket" not in (text := open(path).read()):
-                open(path, "w").write(f'history_bucket = "file://{scratch}/bucket"\n{text}')
+                open(path, "w").write(f'history_bucket = "{folder_bucket(f"{scratch}/bucket")}"\n{text}')
             os.makedirs(shm := f"{self.dir}/shm/{n}", exist_ok=True)
             fault = f"mount --bind /proc/$$/mem {self.data(n)}/bucket-owner;" if self.unreadable else ""  # reading it gives EIO
             self.procs[n] = subprocess.Popen(["unshare", "-m", "sh", "-ec", f"mount --bind {shm} /dev/shm; {fault} exec {self.binary} node --config {path}"],

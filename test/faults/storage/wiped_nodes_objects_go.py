@@ -12,7 +12,7 @@ class WithBucket(Real):
         for n in names:
             path = f"{self.dir}/homestead-config/{n}/homestead.toml"
             if "history_bucket" not in (text := open(path).read()):
-                open(path, "w").write(f'history_bucket = "file://{self.dir}/bucket"\n{text}')
+                open(path, "w").write(f'history_bucket = "{folder_bucket(f"{self.dir}/bucket")}"\n{text}')
         super().start(*names)
 
 

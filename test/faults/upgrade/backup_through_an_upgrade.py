@@ -3,7 +3,7 @@ Afterwards it has one span, and a moment of each stage."""
 from lib.backups import *
 
 with tempfile.TemporaryDirectory() as folder:
-    url, new, moments = f"file://{folder}/backups", build(folder), {}
+    url, new, moments = folder_bucket(f"{folder}/backups"), build(folder), {}
     with real("0afbe02d", regions=("west", "east"), shards=2, top=f'[backup]\nto = "{url}"\nencrypt = false\nevery = "30s"') as c:
         old = c.binary
         run = lambda binary, *words: subprocess.run([binary, *words, "--from", url], capture_output=True, text=True, timeout=60)

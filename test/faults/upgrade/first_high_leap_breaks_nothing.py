@@ -3,7 +3,7 @@ leaps only, an old token must pass, and a feed and a backup must go on without a
 from lib.backups import *
 
 with tempfile.TemporaryDirectory() as folder:
-    url, new = f"file://{folder}/backups", build(folder)
+    url, new = folder_bucket(f"{folder}/backups"), build(folder)
     with real("0afbe02d", regions=("west", "east"), shards=2, top=f'[backup]\nto = "{url}"\nencrypt = false') as c:
         ask(c, "west-1", "HS.FEED", "CREATE", "f", "MATCH", "k*", "STREAMS", 1)
         token = ask(c, "west-1", "HS.DO", "k", "SESSION", "", "RUN", 3, "SET", "k", "before")[0]

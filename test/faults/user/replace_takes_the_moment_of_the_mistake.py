@@ -3,7 +3,7 @@ and forgets --at. That cannot undo the mistake, so it must not delete the order.
 from lib.backups import *
 
 with real(shards=1, regions=("west", "east")) as c:
-    url = f"file://{c.dir}/backup"
+    url = folder_bucket(f"{c.dir}/backup")
     for balance in 100, "mistake":
         ask(c, "west-1", "SET", "balance:{ann}", balance)
         need(c.run("west-1", "backup", "create", "--no-encrypt", "--to", url)[0] == 0, "the trial is void: no backup")

@@ -1,4 +1,4 @@
-// Package buckettest starts a real S3 server for tests, on loopback.
+// Package buckettest has buckets for tests: in memory, in a folder, and in a real S3 server on loopback.
 package buckettest
 
 import (
