@@ -26,7 +26,7 @@ var (
 	ErrDiskFull = errors.New("homestead: the disks are full")
 	// ErrErased means that a write with this id has run, and that its reply was erased with its partition.
 	ErrErased = errors.New("homestead: the reply was erased")
-	// ErrGap means that a feed no longer has changes that a consumer has yet to handle.
+	// ErrGap means that a feed no longer has changes that a consumer has yet to handle, or lacks its group.
 	ErrGap = errors.New("homestead: the feed has a gap")
 	// ErrUnavailable means that the context ended, or the client was closed, before
 	// any region took the request.

@@ -2,11 +2,11 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strconv"
 	"time"
 
-	"github.com/redis/go-redis/v9"
 	"golang.org/x/sync/errgroup"
 )
 
@@ -55,7 +55,7 @@ type Change struct {
 	Key string
 	// Op is set, update, del or expired, and Type is what TYPE would now give.
 	Op, Type string
-	// Version grows with each of the key's changes.
+	// Version grows with each of the key's changes, except across a gap.
 	Version int64
 	Time    time.Time
 	// Value is a string's. Fields has it too, and a collection's members: see docs/feeds.md.
@@ -63,20 +63,62 @@ type Change struct {
 	Fields map[string]string
 }
 
-// A Consumer reads a feed for a group. The cluster keeps the group's place, and a new group begins at the oldest change.
+// A Consumer reads a feed for a group. The cluster keeps the group's place.
 type Consumer struct {
 	Feed, Group string
 	// Several processes can share a group's streams. Give each the same Parts, and its own Part, from zero.
 	Part, Parts int
+	// OnGap is called in place of returning ErrGap, while no changes are being handled. That includes a new group's
+	// first start. It should forget the versions that it has seen. If it returns nil, Consume starts over.
+	OnGap func(ctx context.Context, gap error) error
 }
 
 // Consume passes a feed's changes to handle, until ctx ends or that fails. Each stream has a goroutine, and one
 // partition's changes come in order. Changes count as done once handle has returned nil. If the process
 // stops before the cluster has heard of that, the next gets them again, in whichever region it runs.
 //
-// The error is ErrGap if the group has fallen behind what the feed retains, or was lost with an earlier
-// feed of that name. To go on, see docs/feeds.md.
+// The error is ErrGap if the feed has lost changes that the group has yet to handle. So it is if the group does not
+// exist, as a new one looks just like one that was lost with its feed. Set OnGap, or call CreateGroup once.
 func (c *Client) Consume(ctx context.Context, who Consumer, handle func(context.Context, []Change) error) error {
+	for {
+		err := c.eachStream(ctx, who, func(ctx context.Context, key string) error { return c.consume(ctx, key, who.Group, handle) })
+		if who.OnGap == nil || !errors.Is(err, ErrGap) {
+			return err
+		} else if err := who.OnGap(ctx, err); err != nil {
+			return err
+		} else if err := c.StartOver(ctx, who); err != nil {
+			return err
+		}
+	}
+}
+
+// CreateGroup has a new group begin at the oldest change of the consumer's streams, and leaves an existing one alone.
+// Call it when you set a consumer up. At every start, it would hide that the group has been lost.
+func (c *Client) CreateGroup(ctx context.Context, who Consumer) error {
+	return c.eachStream(ctx, who, func(ctx context.Context, key string) error { return c.createGroup(ctx, key, who.Group) })
+}
+
+// StartOver ends a gap: the group goes on from the oldest change that the consumer's streams have left, and is created
+// if need be. Changes may come again, and their versions may be lower than before.
+func (c *Client) StartOver(ctx context.Context, who Consumer) error {
+	return c.eachStream(ctx, who, func(ctx context.Context, key string) error {
+		if err := c.createGroup(ctx, key, who.Group); err != nil {
+			return err
+		}
+		_, err := c.do(ctx, request{args: []any{"XGROUP", "SETID", key, who.Group, 0}, crossesRegions: true})
+		return err
+	})
+}
+
+func (c *Client) createGroup(ctx context.Context, key, group string) error {
+	if _, err := c.do(ctx, request{args: []any{"XGROUP", "CREATE", key, group, 0}, crossesRegions: true}); code(err) != "BUSYGROUP" {
+		return err
+	}
+	return nil
+}
+
+// eachStream does something to all of a consumer's streams at once, until it fails for any.
+func (c *Client) eachStream(ctx context.Context, who Consumer, do func(ctx context.Context, key string) error) error {
 	if who.Parts = max(who.Parts, 1); who.Part < 0 || who.Part >= who.Parts {
 		return fmt.Errorf("homestead: there is no part %d of %d", who.Part, who.Parts)
 	}
@@ -88,22 +130,15 @@ func (c *Client) Consume(ctx context.Context, who Consumer, handle func(context.
 	if who.Parts > streams {
 		return fmt.Errorf("homestead: the feed has %d streams, which is too few for %d parts", streams, who.Parts)
 	}
-	readers, ctx := errgroup.WithContext(ctx)
+	all, ctx := errgroup.WithContext(ctx)
 	for i := who.Part; i < streams; i += who.Parts {
-		readers.Go(func() error { return c.consume(ctx, fmt.Sprintf("feed:{%s:%d}", who.Feed, i), who.Group, handle) })
+		all.Go(func() error { return do(ctx, fmt.Sprintf("feed:{%s:%d}", who.Feed, i)) })
 	}
-	return readers.Wait()
+	return all.Wait()
 }
 
 // consume reads one stream. Every process does so under one name, and so inherits what the last left pending.
 func (c *Client) consume(ctx context.Context, key, group string, handle func(context.Context, []Change) error) error {
-	_, err := c.do(ctx, request{args: []any{"XGROUP", "CREATE", key, group, 0, "RESUME"}, crossesRegions: true})
-	if redis.HasErrorPrefix(err, "unknown subcommand") { // v0.7.0 lacks that option
-		_, err = c.do(ctx, request{args: []any{"XGROUP", "CREATE", key, group, 0}, crossesRegions: true})
-	}
-	if err != nil && code(err) != "BUSYGROUP" {
-		return err
-	}
 	var done []any // an XACK, which shares the next read's trip
 	read := func(from string) []any {
 		return []any{"XREADGROUP", "GROUP", group, consumerName, "COUNT", batchChanges, "BLOCK", blockTime.Milliseconds(), "STREAMS", key, from}
@@ -111,7 +146,7 @@ func (c *Client) consume(ctx context.Context, key, group string, handle func(con
 	for from, last := "0", int64(0); ; {
 		reply, err := c.do(ctx, request{before: done, args: read(from), again: read("0"), blocks: true, patience: blockTime + replyTimeout})
 		if code(err) == "NOGROUP" {
-			return fmt.Errorf("%w: %w", ErrGap, err)
+			return fmt.Errorf("%w: the group is new, or was lost with its feed (see CreateGroup and OnGap): %w", ErrGap, err)
 		} else if err != nil {
 			return err
 		}

@@ -5,8 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -29,7 +29,7 @@ func (s *fakeStream) answer(words []string) string {
 	defer s.mutex.Unlock()
 	version := s.next
 	switch {
-	case words[0] == "XGROUP" || isProbe(words):
+	case isProbe(words):
 		return "+OK\r\n"
 	case slices.Contains(words, "XPENDING"):
 		return fmt.Sprintf("*2\r\n+token\r\n*1\r\n*1\r\n*4\r\n+%d-0\r\n+go\r\n:0\r\n:1\r\n", s.pending[0])
@@ -91,21 +91,68 @@ func TestChangesThatADeadProcessTookLateComeFirst(t *testing.T) {
 	}
 }
 
-func TestAGroupThatWasLostWithItsFeedGetsAGap(t *testing.T) {
-	var resumed atomic.Bool
-	restarted := func(words []string) string {
-		if words[0] == "XGROUP" {
-			resumed.Store(slices.Contains(words, "RESUME"))
-			return "+OK\r\n"
-		}
-		return map[bool]string{true: "-GAP the feed has lost entries\r\n", false: "-ERR it passed for a new group\r\n"}[resumed.Load()]
+// fakeGroups is a feed of four streams with one entry each. A group is missing, "placed" or at a "gap".
+type fakeGroups struct {
+	mutex  sync.Mutex
+	groups map[string]string
+}
+
+func (f *fakeGroups) answer(words []string) string {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	switch {
+	case isProbe(words):
+		return okReply
+	case words[0] == "HS.FEED":
+		return "*2\r\n+streams\r\n:4\r\n"
+	case words[0] == "XGROUP" && words[1] == "CREATE" && f.groups[words[2]] != "":
+		return "-BUSYGROUP exists\r\n"
+	case words[0] == "XGROUP" && (words[1] == "CREATE" || f.groups[words[2]] != ""):
+		f.groups[words[2]] = "placed"
+		return okReply
 	}
-	running := &script{replies: []string{"-ERR unknown subcommand or wrong number of arguments for 'CREATE'\r\n", "+OK\r\n", "-NOGROUP No such key\r\n"}}
-	for _, answer := range []func([]string) string{restarted, running.answer} {
-		c := connect(t, fakeRegion(t, "west", answer, "XGROUP", "XREADGROUP"))
-		if err := c.consume(t.Context(), "key", "group", nil); !errors.Is(err, ErrGap) {
-			t.Errorf("got %v", err)
+	return map[string]string{
+		"": "-NOGROUP No such key\r\n", "gap": "-GAP the feed has lost entries\r\n",
+		"placed": "*1\r\n*2\r\n+key\r\n*1\r\n*2\r\n+1-0\r\n*2\r\n+version\r\n+1\r\n",
+	}[f.groups[option(words, "STREAMS")]]
+}
+
+func TestAMissingGroupIsAGapUntilTheProgramSaysOtherwise(t *testing.T) {
+	ctx, handled, declined := t.Context(), errors.New("handled"), errors.New("declined")
+	for _, test := range []struct {
+		group, remedy string
+		want          error
+	}{
+		{"", "", ErrGap}, {"", "CreateGroup", handled}, {"", "StartOver", handled}, {"", "OnGap", handled}, {"", "OnGap fails", declined},
+		{"gap", "", ErrGap}, {"gap", "CreateGroup", ErrGap}, {"gap", "StartOver", handled}, {"gap", "OnGap", handled}, {"gap", "OnGap fails", declined},
+	} {
+		feed := &fakeGroups{groups: map[string]string{"feed:{f:1}": test.group, "feed:{f:3}": test.group}}
+		c := connect(t, fakeRegion(t, "west", feed.answer, "HS.FEED", "XGROUP", "XREADGROUP"))
+		who, gaps := Consumer{Feed: "f", Group: "g", Part: 1, Parts: 2}, 0
+		var err error
+		switch test.remedy {
+		case "CreateGroup":
+			err = c.CreateGroup(ctx, who)
+		case "StartOver":
+			err = c.StartOver(ctx, who)
+		case "OnGap":
+			who.OnGap = func(context.Context, error) error { gaps++; return nil }
+		case "OnGap fails":
+			who.OnGap = func(context.Context, error) error { gaps++; return declined }
 		}
+		if err == nil {
+			err = c.Consume(ctx, who, func(context.Context, []Change) error { return handled })
+		}
+		want := test.group
+		if errors.Is(test.want, handled) {
+			want = "placed"
+		}
+		feed.mutex.Lock()
+		if !errors.Is(err, test.want) || (gaps == 1) != strings.HasPrefix(test.remedy, "OnGap") ||
+			len(feed.groups) != 2 || feed.groups["feed:{f:1}"] != want || feed.groups["feed:{f:3}"] != want {
+			t.Errorf("%+v: got %v after %d gaps, and the groups are %v", test, err, gaps, feed.groups)
+		}
+		feed.mutex.Unlock()
 	}
 }
 

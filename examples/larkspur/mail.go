@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"log"
 	"regexp"
 
 	"github.com/homestead-db/homestead/client"
@@ -14,13 +15,17 @@ var (
 	orderName  = regexp.MustCompile(`^order:\{([\w.-]+)\}:([\w.-]+)$`)
 )
 
-// mailOrders sends a mail for each order, wherever that was placed, until ctx ends. After a crash it may repeat a
-// few, so a mail service should be given the order's key to tell that by.
+// mailOrders sends a mail for each order, wherever that was placed, until ctx ends. After a crash or a gap it may repeat
+// some, so a mail service should be given the order's key to tell that by.
 func mailOrders(ctx context.Context, store *client.Client, send func(key, text string) error) error {
 	if err := store.CreateFeed(ctx, ordersFeed); err != nil {
 		return err
 	}
-	return store.Consume(ctx, client.Consumer{Feed: ordersFeed.Name, Group: "mail"}, func(_ context.Context, changes []client.Change) error {
+	mailer := client.Consumer{Feed: ordersFeed.Name, Group: "mail", OnGap: func(_ context.Context, gap error) error {
+		log.Printf("Mail begins at the feed's oldest order: %v", gap)
+		return nil
+	}}
+	return store.Consume(ctx, mailer, func(_ context.Context, changes []client.Change) error {
 		for _, change := range changes {
 			var placed order
 			names := orderName.FindStringSubmatch(change.Key)

@@ -113,7 +113,7 @@ func BenchmarkEvents(b *testing.B) {
 	arrivals := map[int][]time.Time{}
 	for region := range w.cluster.Regions {
 		consuming.Go(func() {
-			who := client.Consumer{Feed: "carts", Group: "g", Part: region, Parts: len(w.cluster.Regions)}
+			who := client.Consumer{Feed: "carts", Group: "g", Part: region, Parts: len(w.cluster.Regions), OnGap: func(context.Context, error) error { return nil }}
 			_ = w.goClient(region, false).Consume(ctx, who, func(_ context.Context, changes []client.Change) error {
 				now := time.Now()
 				mu.Lock()

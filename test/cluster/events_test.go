@@ -88,6 +88,7 @@ func TestTransfersOutliveFaultsAndRestores(t *testing.T) {
 	m := market.New("shop", w.cluster.Regions, max(40, int(*transfersFlag/500)), 8)
 	clients := []*client.Client{w.goClient(0, false), w.goClient(1, false), w.goClient(2, true), w.goClient(3, false)}
 	w.must(clients[0].CreateFeed(t.Context(), client.Feed{Name: m.Name, Match: m.Patterns(), Streams: m.Streams}))
+	w.must(clients[0].CreateGroup(t.Context(), client.Consumer{Feed: m.Name, Group: market.Group}))
 	w.fault("kill", w.cluster.Regions...)
 	w.fault("start", w.cluster.Regions...)
 	w.awaitReady()

@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"github.com/homestead-db/homestead/internal/core/lane"
-	"github.com/homestead-db/homestead/internal/lab/knownbug"
 	"github.com/homestead-db/homestead/internal/redis/event"
 )
 
@@ -64,7 +63,6 @@ func TestAStreamThatMissedAnOrderTakesTheNewHistory(t *testing.T) {
 func TestAGroupThatIsYoungerThanRestoredFoldersResumesWithAGap(t *testing.T) {
 	h := newFedHome(t)
 	s := h.stream
-	s.env.Format = event.GroupsSince
 	s.env.Founding++
 	h.relay(program(Single, "set {p}a 1"))
 	s.expect(program(Multi, "xgroup create feed:{f:0} young 0 resume; xgroup create feed:{f:0} new 0"), "*2 +OK +OK")
@@ -78,12 +76,8 @@ func TestAGroupThatIsYoungerThanRestoredFoldersResumesWithAGap(t *testing.T) {
 func TestAGroupThatAnOrderHasUndoneResumesWithAGap(t *testing.T) {
 	h := newFedHome(t)
 	s := h.stream
-	s.env.Format = event.GroupsSince
 	h.onStream(event.Interrupt, event.Encode(&event.Batch{Rollback: 7}))
 	h.relay(program(Single, "set {p}a 1"))
 	s.check("xgroup create feed:{f:0} young 0 resume", "+OK")
-	knownbug.Expect(t, "young-group-misses-restored-folders", func(t testing.TB) {
-		s.TB = t
-		s.check("xreadgroup group young c streams feed:{f:0} >", "-GAP …")
-	})
+	s.check("xreadgroup group young c streams feed:{f:0} >", "-GAP …")
 }

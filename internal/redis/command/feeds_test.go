@@ -573,14 +573,12 @@ func TestAScrubCanGoInStepsThatAnyLinkCarries(t *testing.T) {
 func TestAGroupThatWasLostWithItsFeedResumesWithAGap(t *testing.T) {
 	for _, restored := range []bool{false, true} {
 		h := newFedHome(t)
-		h.stream.env.Format = event.GroupsSince
 		h.stream.expect(program(Multi, "xgroup create feed:{f:0} g 0 resume; xgroup create feed:{f:0} told 0"), "*2 +OK +OK")
 		for range 500 {
 			h.relay(program(Single, "set {p}a 1"))
 		}
 		if pieces := h.stream.loadable(); restored {
 			h.stream = newHome(t)
-			h.stream.env.Format = event.GroupsSince
 			h.stream.enter([]byte("f:0"))
 			h.stream.words("HS.LOAD", "f:0", "1", "0", LoadPut, pieces[0])
 		} else {
@@ -595,7 +593,7 @@ func TestAGroupThatWasLostWithItsFeedResumesWithAGap(t *testing.T) {
 		h.cursor = event.Cursor{}
 		h.relay(program(Single, "set {p}a 2"))
 		s.expect(program(Multi, "xgroup create feed:{f:0} g 0 resume; xgroup create feed:{f:0} new 0 resume; xgroup create feed:{f:0} told 0"), "*3 +OK +OK +OK")
-		for _, name := range map[bool][]string{false: {"g"}, true: {"g", "new"}}[restored] { // which may have been made after the backup
+		for _, name := range []string{"g", "new"} {
 			s.check("xreadgroup group "+name+" c streams feed:{f:0} >", "-GAP …")
 			s.check("xgroup setid feed:{f:0} "+name+" 0", "+OK")
 		}
@@ -608,12 +606,12 @@ func TestAGroupThatWasLostWithItsFeedResumesWithAGap(t *testing.T) {
 func TestAGroupResumesWithAGapAfterARestoreThatHasNoTraceOfIt(t *testing.T) {
 	for _, c := range []struct{ dropped, snapshot bool }{{}, {dropped: true}, {snapshot: true}} {
 		h := newFedHome(t)
-		if h.stream.env.Format = event.GroupsSince; c.dropped {
+		if c.dropped {
 			h.onStream(event.Remove, nil)
 		}
 		pieces := h.stream.loadable()
 		h.stream = newHome(t)
-		h.stream.env.Format, h.feed.Snapshot = event.GroupsSince, c.snapshot
+		h.feed.Snapshot = c.snapshot
 		h.stream.enter([]byte("f:0"))
 		for _, piece := range pieces {
 			h.stream.words("HS.LOAD", "f:0", "1", "0", LoadPut, piece)
@@ -621,19 +619,22 @@ func TestAGroupResumesWithAGapAfterARestoreThatHasNoTraceOfIt(t *testing.T) {
 		h.onStream(event.Open, nil)
 		h.relay(program(Single, "set {p}a 1"))
 		h.stream.check("xgroup create feed:{f:0} later 0 resume", "+OK")
-		h.stream.check("xreadgroup group later c streams feed:{f:0} >", map[bool]string{false: "-GAP …", true: "*1 …"}[c.snapshot])
+		h.stream.check("xreadgroup group later c streams feed:{f:0} >", "-GAP …")
 	}
 }
 
 func TestAGroupResumesWithAGapAfterARestoreToBeforeItsFeed(t *testing.T) {
 	restored := newFedHome(t)
-	restored.stream.env.Format = event.GroupsSince
 	restored.relay(program(Single, "set {p}a 1"))
 	restored.stream.check("xgroup create feed:{f:0} older 0 resume", "+OK")
-	knownbug.Expect(t, "restarted-consumer-misses-a-new-feed", func(t testing.TB) {
-		restored.stream.TB = t
-		restored.stream.check("xreadgroup group older c streams feed:{f:0} >", "-GAP …")
-	})
+	restored.stream.check("xreadgroup group older c streams feed:{f:0} >", "-GAP …")
+}
+
+func TestResumeMeansNothingToAnOrdinaryStream(t *testing.T) {
+	h := newHome(t)
+	h.check("xgroup create {p}s g 0 mkstream resume", "+OK")
+	h.check("xadd {p}s * a 1", "$…")
+	h.check("xreadgroup group g c streams {p}s >", "*1 …")
 }
 
 func TestADateGivesAGapAfterARestoreToBeforeTheFeed(t *testing.T) {
@@ -664,25 +665,24 @@ func TestANewGroupHasTimeForItsFirstReadAtAFeedsFirstExpiry(t *testing.T) {
 func TestAGroupThatWasLostBeginsAgainFromASnapshot(t *testing.T) {
 	h := newFedHome(t)
 	s := h.stream
-	s.env.Format = event.GroupsSince
 	renew := func(snapshot bool) {
 		h.onStream(event.Remove, nil)
 		h.feed.ID, h.feed.Snapshot, h.cursor = h.feed.ID+1, snapshot, event.Cursor{}
 		h.onStream(event.Open, nil)
 		h.relay(program(Single, "set {p}a 1"))
 	}
-	resume := func(want string) {
+	resume := func() {
 		t.Helper()
 		s.check("xgroup create feed:{f:0} g 0 resume", "+OK")
-		s.check("xreadgroup group g c streams feed:{f:0} >", want)
+		s.check("xreadgroup group g c streams feed:{f:0} >", "-GAP …")
 	}
-	for range 3 {
-		renew(true)
-		resume("*1 …")
+	for _, snapshot := range []bool{true, true, true, false} {
+		renew(snapshot)
+		resume()
+		s.check("xgroup setid feed:{f:0} g 0", "+OK")
+		s.check("xgroup create feed:{f:0} g 0 resume", "-BUSYGROUP …")
+		s.check("xreadgroup group g c streams feed:{f:0} >", "*1 …")
 	}
-	renew(true)
-	renew(false)
-	resume("-GAP …")
 	expire := func() {
 		s.env.NowMillis += 20_000
 		h.onStream(event.Tend, nil)
@@ -691,7 +691,7 @@ func TestAGroupThatWasLostBeginsAgainFromASnapshot(t *testing.T) {
 		renew(true)
 		s.env.NowMillis += 3590_000
 		lose()
-		resume("-GAP …")
+		resume()
 		renew(true)
 		s.env.NowMillis += 3590_000
 		s.check("xgroup create feed:{f:0} g 0 resume", "+OK")
@@ -700,8 +700,8 @@ func TestAGroupThatWasLostBeginsAgainFromASnapshot(t *testing.T) {
 	}
 }
 
-// A lost group goes on to such a feed with no gap, and would take its entries for repeats.
-func TestVersionsGoOnGrowingInASnapshotThatGivesNoGap(t *testing.T) {
+// Or else a lost group would take the new feed's entries for repeats.
+func TestVersionsFallOnlyAfterAGap(t *testing.T) {
 	h := newFedHome(t)
 	change := func() int {
 		h.relay(program(Single, "set {p}a 1"))
@@ -719,10 +719,9 @@ func TestVersionsGoOnGrowingInASnapshotThatGivesNoGap(t *testing.T) {
 	h.feed.Snapshot, h.cursor = true, event.Cursor{}
 	h.stream.env.NowMillis++
 	h.onStream(event.Open, nil)
-	next := change()
-	knownbug.Expect(t, "versions-fell-without-a-gap", func(t testing.TB) {
-		if next <= last {
-			t.Errorf("version %d follows %d", next, last)
-		}
-	})
+	if next := change(); next > last {
+		t.Fatalf("version %d follows %d, so no gap is needed", next, last)
+	}
+	h.stream.check("xgroup create feed:{f:0} lost 0 resume", "+OK")
+	h.stream.check("xreadgroup group lost c streams feed:{f:0} >", "-GAP …")
 }

@@ -126,12 +126,8 @@ func (r *Runner) runOnFeed(op event.Op, key, feed, batch []byte) (result []byte,
 	if restored && op != event.Untended {
 		s.founding, s.lost = r.env.Founding, s.takeID()
 		s.saveSummary()
-		if note := r.dropped(); r.env.Format >= event.GroupsSince { // and so does a group that the copy lacks
-			note.Restored, note.Millis, note.Sequence = true, 0, 0
-			r.noteDropped(note, nil)
-		}
 	}
-	dropped := s.feed > f.ID || s.feed < f.ID && event.FeedID(r.dropped().Version) >= f.ID
+	dropped := s.feed > f.ID || s.feed < f.ID && r.lastDropped() >= f.ID
 	unopened := s.feed < f.ID && !dropped
 	if unopened && op != event.Remove && op != event.Untended {
 		err = s.openFor(&f)
@@ -183,12 +179,6 @@ func (s *stream) openFor(f *event.Feed) error {
 		return replyError(LoadExistsCode + " the key '" + quote(s.key) + "' exists, and the feed needs it")
 	}
 	s.fed, s.deadline, s.feedSummary = true, 0, feedSummary{feed: f.ID, founding: s.r.env.Founding, lost: s.takeID()}
-	if note := s.r.dropped(); note.MayHaveGroups() {
-		if note.Millis, note.Sequence = 0, 0; f.Snapshot {
-			note.Millis, note.Sequence = s.lost.millis, s.lost.sequence
-		}
-		s.r.noteDropped(note, nil)
-	}
 	for _, g := range s.groups() {
 		g.lastDelivered = s.lost
 		s.store(g.row())

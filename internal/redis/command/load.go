@@ -169,7 +169,7 @@ func (r *Runner) loadPuts(effects []byte, nonce uint64, step []byte) error {
 		case tombstone && bytes.Equal(name, r.env.Partition):
 			r.put(w.Space, w.Key, w.Value)
 		case w.Space == store.Members && bytes.Equal(w.Key, r.ownKey(catalogPrefix)):
-			r.loadDropped()
+			r.noteDropped(r.lastDropped()) // a whole restore has left the feed out
 		case IsOfSends(w):
 			if err := r.loadOfSends(w); err != nil {
 				return err
@@ -254,7 +254,7 @@ func Loadable(effects, pattern []byte, nowMillis int64) (l Load) {
 		} else if _, id := Owner(w.Slot, w.Space, w.Key); id != 0 {
 			members[id] = append(members[id], w)
 		} else if name, lost := lostFeed(w); lost && pattern == nil {
-			w.Space, w.Key, w.Value = store.Members, append([]byte(catalogPrefix), name...), event.Encode(&event.Dropped{Restored: true})
+			w.Space, w.Key, w.Value = store.Members, append([]byte(catalogPrefix), name...), event.Encode(new(event.Dropped))
 			l.Writes = append(l.Writes, w)
 		}
 	}

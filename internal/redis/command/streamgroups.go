@@ -1,10 +1,12 @@
 package command
 
 import (
+	"bytes"
 	"math"
 	"strconv"
 	"strings"
 
+	"github.com/homestead-db/homestead/internal/redis/event"
 	"github.com/homestead-db/homestead/internal/redis/resp"
 )
 
@@ -96,7 +98,7 @@ func xgroup(r *Runner, args [][]byte) error {
 }
 
 type groupOptions struct {
-	// resume has a group of a feed begin with a gap, if it was lost with an earlier feed.
+	// resume has a group of a feed begin with a gap. Nothing can tell a new one from one that a restore has lost.
 	makeStream, resume bool
 	entriesRead        int64
 }
@@ -139,8 +141,8 @@ func (s *stream) placeGroup(g *group, args [][]byte, create bool, options groupO
 		return err
 	case create && g != nil:
 		return replyError("BUSYGROUP Consumer Group name already exists")
-	case create && options.resume && !s.fed && s.r.dropped().MayHave(KeyHash(groupRows.named(args[3]))):
-		return replyError("NOGROUP the group was lost with its feed, and can resume only once that has been created again")
+	case create && options.resume && !s.fed && bytes.HasPrefix(s.key, []byte(event.KeyPrefix)):
+		return replyError("NOGROUP the key is no feed's stream, so a group can resume only once its feed has been created")
 	case create:
 		g = &group{name: args[3], number: s.number(args[3])}
 	}
@@ -150,10 +152,8 @@ func (s *stream) placeGroup(g *group, args [][]byte, create bool, options groupO
 			s.dropLostDeliveries(g)
 		}
 	}
-	if create && s.fed {
-		if after, lost := s.succeeds(g); lost && options.resume {
-			g.lastDelivered, g.spared, g.placedAt = after, streamID{}, 0
-		}
+	if options.resume && s.fed { // before the gap that every feed opens with
+		g.lastDelivered, g.spared, g.placedAt = streamID{}, streamID{}, 0
 	}
 	s.store(g.row())
 	return s.r.ok()

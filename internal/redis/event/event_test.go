@@ -2,6 +2,7 @@ package event
 
 import (
 	"bytes"
+	"encoding/hex"
 	"fmt"
 	"reflect"
 	"strings"
@@ -24,9 +25,7 @@ func TestAValueTakesFormat7OnlyIfItHasTo(t *testing.T) {
 		"870000" + strings.Repeat("000000"+zeros, 2) + "00010001020300040000": Encode(part),
 		"8700000000" + zeros + "010203" + zeros + "040000000000000005":        Encode(&Source{Partial: cursor, Changes: [8]int{4}, Rollback: 5}),
 		"8700000000" + zeros + "000000010203" + zeros + "010405060708":        Encode(&Progress{Front: cursor, Stragglers: []Stream{{4, 5}}, Undone: 6, Retold: 7, Stamp: 8}),
-		"8700010000000102030401": Encode(&Dropped{Catalog{Version: 1}, []uint64{2}, 3, 4, true}),
-		"8700010000000102000000": Encode(&Dropped{Catalog: Catalog{Version: 1}, Groups: []uint64{2}}),
-		"8600010000":             Encode(&Dropped{Catalog: Catalog{Version: 1}}),
+		"87000100000000000001": Encode(&Dropped{Feed: 1}),
 	} {
 		if fmt.Sprintf("%x", got) != want {
 			t.Errorf("got %x, want %s", got, want)
@@ -46,6 +45,15 @@ func TestEncodingsArePinned(t *testing.T) {
 		decoded := reflect.New(reflect.TypeOf(v).Elem()).Interface().(wire.Value)
 		if got := fmt.Sprintf("%x", Encode(v)); got != want || Decode(Encode(v), decoded) != nil || !reflect.DeepEqual(decoded, v) {
 			t.Errorf("a %T is %s, not %s, and reads as %v", v, got, want, decoded)
+		}
+	}
+}
+
+func TestEveryReleasesNoteOfADroppedFeedIsRead(t *testing.T) {
+	for _, text := range []string{"8600010000", "8700010000000102030401", "8700010000000102000000", "87000100000000000001"} {
+		var note Dropped
+		if stored, _ := hex.DecodeString(text); Decode(stored, &note) != nil || note.Feed != 1 {
+			t.Errorf("%s reads as %v", text, note)
 		}
 	}
 }

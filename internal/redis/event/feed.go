@@ -306,33 +306,22 @@ func (s *Source) needsFormat7() bool { return s.Partial != (Cursor{}) || s.Rollb
 
 // A Dropped is what a stream's partition keeps once its feed is gone.
 type Dropped struct {
-	// Catalog has no feeds. Its version is the ID of the last to have been dropped.
-	Catalog
-	// Groups are hashes of the names of those that were lost, until they are created again.
-	Groups []uint64
-	// They resume after this ID. It is the one that the stream's present feed began with if that has a snapshot, and otherwise zero.
-	Millis, Sequence uint64
-	// Restored says that any other group may have been lost too, as a restore has no trace of those from after its moment.
-	Restored bool
+	// Feed is the last to have been dropped. It is zero if a restore has left the stream out.
+	Feed FeedID
 }
 
-// GroupsSince is the format that brought those.
-const GroupsSince wire.Version = 7
-
-// Code implements wire.Value.
+// Code implements wire.Value. The note has the shape of a catalog. Format 7 adds a list of lost groups and an ID,
+// which are ignored, and a flag. That has a node of v0.8.0, too, take every group for a lost one.
 func (d *Dropped) Code(c *wire.Codec) {
-	if d.Catalog.Code(c); c.Since(GroupsSince) {
-		wire.Ints(c, &d.Groups, math.MaxInt)
-		wire.Int(c, &d.Millis)
-		wire.Int(c, &d.Sequence)
-		c.Bool(&d.Restored)
+	g := Catalog{Version: uint64(d.Feed)}
+	if g.Code(c); c.Since(7) {
+		groups, millis, sequence, allLost := []uint64(nil), uint64(0), uint64(0), true
+		wire.Ints(c, &groups, math.MaxInt)
+		wire.Int(c, &millis)
+		wire.Int(c, &sequence)
+		c.Bool(&allLost)
 	}
+	d.Feed = FeedID(g.Version)
 }
 
-func (d *Dropped) needsFormat7() bool { return d.MayHaveGroups() }
-
-// MayHaveGroups reports whether any has yet to resume.
-func (d *Dropped) MayHaveGroups() bool { return len(d.Groups) > 0 || d.Restored }
-
-// MayHave reports whether one has, given its hash.
-func (d *Dropped) MayHave(group uint64) bool { return d.Restored || slices.Contains(d.Groups, group) }
+func (*Dropped) needsFormat7() bool { return true }

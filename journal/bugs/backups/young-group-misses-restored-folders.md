@@ -10,4 +10,4 @@
 
 **What is left.** The note needs format 7, which a copy from before `finish-upgrade` lacks. And an order onto old disks can undo a group in the same way. The note would cure that too, but most orders only follow a move and lose nothing, and every new consumer would get a false `GAP` from then on. That was not tried.
 
-**Tests.** `TestAGroupThatIsYoungerThanRestoredFoldersResumesWithAGap`, and that script. `TestAGroupThatAnOrderHasUndoneResumesWithAGap` is expected to fail.
+**Tests.** `TestAGroupThatIsYoungerThanRestoredFoldersResumesWithAGap`, and that script. `TestAGroupThatAnOrderHasUndoneResumesWithAGap` showed what was left, until the note was replaced: now [every group that resumes gets a gap](../../decisions/missing-groups.md).

@@ -22,6 +22,6 @@ A whole restore now marks each stream and note that it leaves out, and no longer
 
 **Cost.** A group that really is new gets that gap too, for as long as the cluster lives. To avoid it, create the group first without `RESUME`.
 
-**What is left.** A restore to before the feed's own creation leaves no mark. That backup is the same whether or not the feed was ever made, so the only cure is a false gap for every new group of every new feed in a restored cluster. `TestAGroupResumesWithAGapAfterARestoreToBeforeItsFeed` is expected to fail.
+**What is left.** A restore to before the feed's own creation leaves no mark. That backup is the same whether or not the feed was ever made, so the only cure is a false gap for every new group of every new feed in a restored cluster. `TestAGroupResumesWithAGapAfterARestoreToBeforeItsFeed` showed that, until the list was replaced: now [every group that resumes gets a gap](../../decisions/missing-groups.md).
 
 **Tests.** `TestAGroupResumesWithAGapAfterARestoreThatHasNoTraceOfIt`, and `events/group_after_the_backup_gets_no_gap.py`.

@@ -11,3 +11,5 @@ To give the gap just once would not do. A consumer stops at its first stream's g
 **Cost.** A snapshot names no key that was deleted between the two feeds, so whoever creates it has to begin their copy afresh.
 
 **Tests.** `TestAGroupThatWasLostBeginsAgainFromASnapshot` in `internal/redis/command`, and `events/snapshot_feed_gives_endless_gaps.py`.
+
+**Replaced.** Now [every group that resumes gets a gap](../../decisions/missing-groups.md), and the shop starts over.

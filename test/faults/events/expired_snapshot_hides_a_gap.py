@@ -1,5 +1,5 @@
 """feeds.md: "Every confirmed write is in the feed... The only exception is a gap, which gives an error." A lost group that is created again with RESUME
-gets GAP, unless its new feed has SNAPSHOT, "which gives it every key that exists".
+gets GAP.
 
 A consumer stops. 20 orders are confirmed. The feed is dropped, and created again with SNAPSHOT. The consumer returns only when the snapshot is older
 than RETAIN. It must get the orders, or GAP. With --control the new feed has no SNAPSHOT."""

@@ -23,6 +23,9 @@ func main() {
 	if err := c.CreateFeed(all, client.Feed{Name: "orders", Match: []string{"order:*"}, Streams: streams}); err != nil {
 		panic(err)
 	}
+	if err := c.CreateGroup(all, client.Consumer{Feed: "orders", Group: "mail"}); err != nil {
+		panic(err)
+	}
 	var ended atomic.Bool
 	go func() {
 		fmt.Println("Consume:", c.Consume(all, client.Consumer{Feed: "orders", Group: "mail"}, func(context.Context, []client.Change) error { return nil }))

@@ -1,4 +1,4 @@
-"""feeds.md: a reader gets GAP if "your group was lost with an earlier feed of that name, and you create it again" with RESUME.
+"""feeds.md: a reader gets GAP if its group is missing, and it creates that with RESUME.
 
 A feed is backed up, and only then gets a group. The backup fills a new cluster, which takes a write before the feed is created again.
 The group must be told of that. With --control the group is older than the backup."""

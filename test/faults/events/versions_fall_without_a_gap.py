@@ -21,7 +21,7 @@ with cluster("--memory", "256MiB") as c:
     conn, version, value = c.conn("us-west"), 0, None
     ask = lambda *words: until_answered(lambda: conn(*words), 20, f"no answer to {words}")
     create = ["HS.FEED", "CREATE", "prices", "MATCH", "price:*", "STREAMS", 1] + ([] if "--plain" in sys.argv else ["SNAPSHOT"])
-    ask(*create)
+    ask(*create), ask("XGROUP", "CREATE", "feed:{prices:0}", "index", 0)
     for run, prices in enumerate([range(100, 120), range(200, 205)]):
         if run and "--control" not in sys.argv:
             ask("HS.FEED", "DROP", "prices")

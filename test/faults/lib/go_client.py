@@ -42,7 +42,11 @@ func main() {
 		case "WriteOnce":
 			replies, err = s.WriteOnce(ctx, q.Key, q.ID, q.Commands...)
 		case "Consume":
-			err = c.Consume(ctx, client.Consumer{Feed: q.Key, Group: q.Group}, func(_ context.Context, changes []client.Change) error {
+			who := client.Consumer{Feed: q.Key, Group: q.Group}
+			if err = c.CreateGroup(ctx, who); err != nil {
+				break
+			}
+			err = c.Consume(ctx, who, func(_ context.Context, changes []client.Change) error {
 				for _, change := range changes {
 					values = append(values, change.Key)
 				}
