@@ -68,7 +68,8 @@ func (r *Report) printWaits(p *page) {
 			p.row(fmt.Sprintf("phases[%d] writes", i), phase.Writes)
 		}
 	}
-	p.line("\nworst %d s       write p99 %s ms, from second %d", windowSeconds, r.WorstWindow.WriteP99, r.WorstWindow.FromSecond)
+	p.line("\nworst %d s       write p99 %s ms, from second %d; read p99 %s ms, from second %d",
+		windowSeconds, r.WorstWindow.WriteP99, r.WorstWindow.FromSecond, r.WorstWindow.ReadP99, r.WorstWindow.ReadsFromSecond)
 	var beyond []string
 	for _, region := range r.Regions {
 		if region.HomeWrites.Count > 0 {
@@ -160,8 +161,8 @@ func (r *Report) printSummary(p *page) {
 	}
 	share := func(w Waits) float64 { return 100 * float64(w.Refused) / float64(max(w.Count, 1)) }
 	p.line("\nsummary  %s %s: %.0f operations a second for %g s, %d wrong answers", r.Workload, verdict, r.OpsPerSecond, r.Seconds, r.SafetyViolations)
-	p.line("summary  p99 ms: reads %s, writes %s, writes in the worst %d s %s, sent late %s",
-		r.Reads.P99, r.Writes.P99, windowSeconds, r.WorstWindow.WriteP99, r.Lateness.P99)
+	p.line("summary  p99 ms: reads %s, writes %s, writes in the worst %[3]d s %[4]s, reads in the worst %[3]d s %[5]s, sent late %s",
+		r.Reads.P99, r.Writes.P99, windowSeconds, r.WorstWindow.WriteP99, r.WorstWindow.ReadP99, r.Lateness.P99)
 	p.line("summary  refused: %d reads (%.3f%%), %d writes (%.3f%%); %d retries",
 		r.Reads.Refused, share(r.Reads), r.Writes.Refused, share(r.Writes), r.Retries)
 	p.line("summary  cores: %s, generator %.1f, stolen %s", servers, r.GeneratorCores, stolen)

@@ -5,7 +5,7 @@ import (
 	"slices"
 )
 
-// windowSeconds is the length of the window whose write p99 is tracked.
+// windowSeconds is the length of the window whose p99s are tracked.
 const windowSeconds = 10
 
 // A Report is the outcome of a run. Its waits include those that no limit
@@ -68,10 +68,21 @@ type RegionSummary struct {
 	HomeP99BeyondRoundTrip Millis `json:"home_p99_beyond_round_trip_ms"`
 }
 
-// A Window is the write p99 of ten consecutive seconds.
+// A Window holds the highest p99s of any ten consecutive seconds, and when those began.
 type Window struct {
-	FromSecond int    `json:"from_s"`
-	WriteP99   Millis `json:"write_p99_ms"`
+	FromSecond      int    `json:"from_s"`
+	WriteP99        Millis `json:"write_p99_ms"`
+	ReadsFromSecond int    `json:"reads_from_s"`
+	ReadP99         Millis `json:"read_p99_ms"`
+}
+
+func (w *Window) raise(from int, readP99, writeP99 Millis) {
+	if readP99 > w.ReadP99 {
+		w.ReadsFromSecond, w.ReadP99 = from, readP99
+	}
+	if writeP99 > w.WriteP99 {
+		w.FromSecond, w.WriteP99 = from, writeP99
+	}
 }
 
 // Stolen is the CPU time that a hypervisor took from the generator's host.
@@ -122,16 +133,15 @@ func (r *Recording) summarize(region int, seconds float64, match func(Condition)
 func (r *Recording) worstWindows() (worst, worstUndisturbed Window) {
 	for from := 0; from == 0 || from+windowSeconds <= len(r.Seconds); from++ {
 		seconds := r.Seconds[from:min(from+windowSeconds, len(r.Seconds))]
-		var writes Histogram
+		var reads, writes Histogram
 		for _, second := range seconds {
+			reads.Add(&second.Reads)
 			writes.Add(&second.Writes)
 		}
-		window := Window{from, writes.Waits().P99}
-		if window.WriteP99 > worst.WriteP99 {
-			worst = window
-		}
-		if window.WriteP99 > worstUndisturbed.WriteP99 && !slices.ContainsFunc(seconds, func(s *Second) bool { return s.Disturbed }) {
-			worstUndisturbed = window
+		readP99, writeP99 := reads.Waits().P99, writes.Waits().P99
+		worst.raise(from, readP99, writeP99)
+		if !slices.ContainsFunc(seconds, func(s *Second) bool { return s.Disturbed }) {
+			worstUndisturbed.raise(from, readP99, writeP99)
 		}
 	}
 	return worst, worstUndisturbed

@@ -165,6 +165,9 @@ func TestSummaryEndsTheReport(t *testing.T) {
 		if s.Class == HomeWrite && s.Scheduled > 15*time.Second {
 			s.Wait = 90 * time.Millisecond
 		}
+		if s.Class == Read && s.Scheduled < 150*time.Millisecond {
+			s.Wait = 7 * time.Millisecond
+		}
 		if s.Scheduled == 0 {
 			s.Wait = Refused
 		}
@@ -176,7 +179,7 @@ func TestSummaryEndsTheReport(t *testing.T) {
 	}
 	_, summary, _ := strings.Cut(recording.Report().Text(), "\nsummary")
 	for _, want := range []string{
-		"160 operations a second", "worst 10 s 90.", "1 reads (0.125%)", "servers 2.0 (80 operations a core), generator 1.5, stolen 0.30 (3.00 in the worst second)\n",
+		"160 operations a second", "reads 1.0", "writes in the worst 10 s 90.", "reads in the worst 10 s 7.0", "1 reads (0.125%)", "servers 2.0 (80 operations a core), generator 1.5, stolen 0.30 (3.00 in the worst second)\n",
 	} {
 		if !strings.Contains(summary, want) || strings.Count(summary, "\n") != 4 {
 			t.Errorf("want four lines with %q, got:\n%s", want, summary)
