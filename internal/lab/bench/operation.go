@@ -49,7 +49,8 @@ type operation struct {
 	visit        *visit
 	generation   uint32              // the visit's, when it made the operation
 	seen         ledger.Session      // likewise
-	foreignToken bool                // its token is from another region, so it may have to wait
+	foreignToken bool                // its token is from another region
+	earlyToken   bool                // and younger than the round trip there, so that it is likely to wait
 	connection   driver.ConnectionID // of its latest attempt
 
 	purpose   purpose
@@ -148,13 +149,13 @@ func (op *operation) lane() driver.Lane {
 	write, detour := op.Kind.IsWrite(), op.attempts > 1 || op.note.Region != op.from
 	needsHome, homeMayBeFar := write || op.Level == driver.Strong, op.account.onTrip || op.account.unsettled > 0
 	switch {
-	case needsHome && homeMayBeFar, op.foreignToken && !detour:
+	case needsHome && homeMayBeFar, op.foreignToken && !detour && (write || op.earlyToken):
 		return driver.Unpredictable
 	case write && detour:
 		return driver.DetourWrites
 	case write:
 		return driver.Writes
-	case detour:
+	case detour, op.foreignToken:
 		return driver.DetourReads
 	}
 	return driver.Reads
@@ -294,6 +295,7 @@ func (w *worker) continueVisit(op *operation, reply *driver.Reply, at time.Durat
 		// Tokens are opaque, so those of overlapping requests cannot be merged. The
 		// session keeps the one that has seen the latest write.
 		v.seen, v.token, v.tokenRegion = op.note.Session, append(v.token[:0], reply.Token...), op.note.Region
+		v.tokenAt = at
 	}
 }
 

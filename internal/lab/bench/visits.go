@@ -3,6 +3,7 @@ package bench
 import (
 	"math"
 	"strconv"
+	"time"
 
 	"github.com/homestead-db/homestead/internal/base/partition"
 	"github.com/homestead-db/homestead/internal/lab/bench/driver"
@@ -58,8 +59,9 @@ type visit struct {
 	// is what the visit's writes and strong reads showed, on any connection.
 	seen        ledger.Session
 	token       []byte
-	generation  uint32 // tells a session from earlier ones in the same place
-	awayVisits  uint16 // of a trip, still to finish
+	tokenAt     time.Duration // when it came
+	generation  uint32        // tells a session from earlier ones in the same place
+	awayVisits  uint16        // of a trip, still to finish
 	role        role
 	region      uint8
 	tokenRegion uint8 // where the token came from

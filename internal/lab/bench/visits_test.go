@@ -119,3 +119,21 @@ func TestTimelineWaivesOnlyAroundFaults(t *testing.T) {
 		t.Errorf("us-east's callers are in region %d during its fault, and %d after", during, after)
 	}
 }
+
+func TestReadsWithTokensArePipelinedUnlessLikelyToWait(t *testing.T) {
+	for _, c := range []struct {
+		kind           driver.Kind
+		foreign, early bool
+		want           driver.Lane
+	}{
+		{driver.ReadCart, false, false, driver.Reads},
+		{driver.ReadCart, true, false, driver.DetourReads},
+		{driver.ReadCart, true, true, driver.Unpredictable},
+		{driver.SetItem, true, false, driver.Unpredictable},
+	} {
+		op := operation{Request: driver.Request{Kind: c.kind, Session: true}, account: &account{}, foreignToken: c.foreign, earlyToken: c.early}
+		if got := op.lane(); got != c.want {
+			t.Errorf("%+v goes in lane %d", c, got)
+		}
+	}
+}

@@ -190,7 +190,9 @@ func (w *worker) arrive(scheduled time.Duration) {
 	op.class, op.visit, op.generation, op.seen = class, v, v.generation, v.seen
 	if v.carryToken {
 		op.Session, op.Token = true, append(op.Token, v.token...)
-		op.foreignToken = v.tokenRegion != w.timeline.refuge(v.region, w.now-w.origin)
+		here := w.timeline.refuge(v.region, w.now-w.origin)
+		op.foreignToken = v.tokenRegion != here
+		op.earlyToken = op.foreignToken && w.now-v.tokenAt < seconds(w.Workload.RTTMillis[v.tokenRegion][here]/1000)
 	}
 	switch kind {
 	case driver.ReadOrder:

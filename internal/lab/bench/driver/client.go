@@ -1,7 +1,6 @@
 package driver
 
 import (
-	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -46,9 +45,9 @@ type Client struct {
 
 	router *Router
 	done   func(request *Request, reply *Reply, at time.Duration)
-	// unpipelined, if not zero, is the size of the single pool of Exclusive
-	// connections that serves all of a server's lanes but Bulk.
-	unpipelined int
+	// unpipelined, if not zero, is how many Exclusive connections serve all lanes but Bulk,
+	// in one eager pool for each server. eagerConns is how many do now.
+	unpipelined, eagerConns int
 
 	pools    [][lanes]*pool // by server
 	opened   []*pool
@@ -68,23 +67,11 @@ type Client struct {
 	flushedAt time.Duration
 }
 
-// A pool is one lane's connections to one server.
-type pool struct {
-	server  *server
-	sharing Sharing
-	size    int
-	eager   bool // whether to open all connections before reusing any
-	conns   []*conn
-	idle    Queue[*conn] // may hold dead ones
-	waiting Queue[call]
-	listed  bool // in Client.backlog
-}
-
 var barrier = &Request{Kind: Barrier}
 
 // NewClient returns a client that calls done from Poll, and never from Send.
-// If unpipelined is not zero, the client keeps that many connections to each
-// server that it uses, with one request at a time on each.
+// If unpipelined is not zero, the client keeps that many connections to the
+// servers that it uses, with one request at a time on each.
 func NewClient(router *Router, unpipelined int, done func(request *Request, reply *Reply, at time.Duration)) *Client {
 	return &Client{
 		router: router, unpipelined: unpipelined, done: done,
@@ -128,31 +115,6 @@ func (c *Client) Send(request *Request, region int, lane Lane, now time.Duration
 	return 0
 }
 
-func (c *Client) pool(s *server, lane Lane) *pool {
-	eager := c.unpipelined > 0 && lane != Bulk
-	if eager {
-		lane = Unpredictable
-	}
-	if p := c.pools[s.index][lane]; p != nil {
-		return p
-	}
-	p := &pool{server: s, sharing: Exclusive, size: c.unpipelined, eager: eager}
-	if !eager {
-		p.sharing, p.size = c.router.Protocol.Pool(lane)
-		p.size = min(p.size, cmp.Or(c.MaxPoolSize, p.size))
-	}
-	c.pools[s.index][lane], c.opened = p, append(c.opened, p)
-	return p
-}
-
-func (c *Client) dial(p *pool) *conn {
-	c.lastID++
-	conn := &conn{id: c.lastID, pool: p}
-	p.conns = append(p.conns, conn)
-	c.dialler.start(conn, &c.router.Target)
-	return conn
-}
-
 func (c *Client) encode(conn *conn, call call) {
 	if conn.fresh = true; !conn.dirty {
 		conn.dirty, c.dirty = true, append(c.dirty, conn)
@@ -177,30 +139,6 @@ func (c *Client) Flush(now time.Duration) {
 		return !conn.dirty
 	})
 	c.flushedAt = now
-}
-
-// dispatch gives a pool's waiting calls to its free connections.
-func (c *Client) dispatch(p *pool, now time.Duration) {
-	for p.waiting.Len() > 0 {
-		var conn *conn
-		switch {
-		case len(p.conns) < p.size && (p.eager || p.idle.Len() == 0):
-			conn = c.dial(p)
-		case p.idle.Len() == 0:
-			return
-		default:
-			if conn = p.idle.Pop(); conn.dead {
-				continue
-			}
-		}
-		c.encode(conn, call{p.waiting.Pop().request, now})
-		if p.sharing == Batched {
-			for p.waiting.Len() > 0 {
-				c.encode(conn, call{p.waiting.Pop().request, now})
-			}
-			c.encode(conn, call{barrier, now})
-		}
-	}
 }
 
 // Poll passes on the replies that have arrived, and ends the attempts that
@@ -310,8 +248,7 @@ func (c *Client) sweep(p *pool, now time.Duration) {
 // fail closes a connection and ends every attempt on it.
 func (c *Client) fail(failed *conn, cause error, at time.Duration) {
 	p := failed.pool
-	p.conns = slices.DeleteFunc(p.conns, func(other *conn) bool { return other == failed })
-	c.close(failed)
+	c.drop(failed)
 	p.server.down.Store(true)
 	p.server.region.suspect()
 	reply := Reply{Status: Refused, Cause: cause.Error()}

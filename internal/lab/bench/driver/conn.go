@@ -102,7 +102,7 @@ func (d *dialler) take() (ended []dialled) {
 // adopt starts to use the connections that have been dialled.
 func (c *Client) adopt(now time.Duration) {
 	for _, d := range c.dialler.take() {
-		switch {
+		switch d.conn.pool.dialling--; {
 		case d.err == nil && !d.conn.dead && c.watcher.add(d.socket.fd) == nil:
 			d.conn.link, c.sockets[d.socket.fd] = d.link, d.conn
 			continue

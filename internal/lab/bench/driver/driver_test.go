@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/redis/resp"
 )
 
@@ -276,5 +277,34 @@ func TestLoadingServerStaysDown(t *testing.T) {
 		if s.down.Load() == trusting {
 			t.Errorf("down is %v with TrustGreeting %v", s.down.Load(), trusting)
 		}
+	}
+}
+
+func TestUnpipelinedConnectionsFollowTheLoad(t *testing.T) {
+	const connections = 40
+	answerAll := func(conn net.Conn) {
+		for answerOnce(conn) {
+			continue
+		}
+	}
+	var replies []Reply
+	client := startClient(t, &replies, startScriptedServer(t, answerAll), startScriptedServer(t, answerAll))
+	client.unpipelined = connections
+	for slot := range topology.Slot(2) {
+		for round := 0; round == 0 || len(client.opened[slot].conns) < connections*3/4; round++ {
+			if round == 1000 {
+				t.Fatalf("the server with all the load has %d connections", len(client.opened[slot].conns))
+			}
+			for range connections {
+				client.Send(&Request{Kind: ReadBalance, Slot: slot}, 0, Reads, farFuture())
+			}
+			if client.Flush(farFuture()); client.opened[slot].dialling > maxDialling {
+				t.Fatalf("%d connections are opened at once", client.opened[slot].dialling)
+			}
+			await(client, &replies, len(replies)+connections)
+		}
+	}
+	if total := len(client.opened[0].conns) + len(client.opened[1].conns); total > connections {
+		t.Errorf("%d connections are open", total)
 	}
 }

@@ -125,7 +125,7 @@ const (
 	Reads         Lane = iota
 	Writes             // at the user's home
 	Probes             // reads that may find a region stale
-	DetourReads        // retries, and callers whose own region is out
+	DetourReads        // retries, callers whose own region is out, and tokens from another region
 	DetourWrites       // likewise
 	Unpredictable      // travellers and new users: any one may wait for a far region
 	Bulk               // the preload and the audit
