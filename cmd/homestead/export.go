@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -32,11 +33,12 @@ func newExportCommand() *cobra.Command {
 		Long: `Write keys out as JSON lines or for redis-cli --pipe, as of one moment.
 
 It reads a running cluster, or a backup. The export has every write that was
-confirmed before its moment, and no half of a transaction.
+confirmed before its moment, and no half of a transaction. It fails if a send was
+under way at that moment, as no key has it, unless you give --break-sends.
 
 To read a running cluster it needs room for a compressed copy of the chosen
 data, beside --out or else in $TMPDIR. An export from a backup to a file can be
-interrupted: run the same command again.`,
+interrupted, unless it is --at end: run the same command again.`,
 		Example: `  homestead export --addr 10.1.0.1:7100 --partition u42
   homestead export --from file:///backups --format resp | redis-cli --pipe`,
 		Args: cobra.NoArgs,
@@ -60,7 +62,7 @@ interrupted: run the same command again.`,
 }
 
 func (f *exportFlags) run(cmd *cobra.Command) (err error) {
-	o := export.Options{Match: f.match, Format: export.Formats[f.format], Log: cmd.ErrOrStderr()}
+	o := export.Options{Match: f.match, BreakSends: f.breakSends, Format: export.Formats[f.format], Log: cmd.ErrOrStderr()}
 	if o.Format == nil {
 		return fmt.Errorf("--format is %q, and must be jsonl or resp", f.format)
 	} else if f.at != "" && f.place.url == "" {
@@ -68,11 +70,8 @@ func (f *exportFlags) run(cmd *cobra.Command) (err error) {
 	}
 	output, scratch := export.ToStream(cmd.OutOrStdout()), os.TempDir()
 	if f.path != "" {
-		var job string
-		if scratch = filepath.Dir(f.path); f.place.url != "" {
-			job = fmt.Sprintf("%q", []any{f.place.url, f.at, f.partitions, f.match, f.format})
-		}
-		if output, err = export.ToFile(f.path, job, f.replace); err != nil {
+		scratch = filepath.Dir(f.path)
+		if output, err = export.ToFile(f.path, f.job(), f.replace); err != nil {
 			return err
 		}
 	}
@@ -92,12 +91,29 @@ func (f *exportFlags) run(cmd *cobra.Command) (err error) {
 		o.Expected = f.names()
 	}
 	if !f.breakSends {
-		err = adviseOnSends(o.Moment.CheckSends(cmd.Context()))
+		err = adviseOnSends(f.checkEnds(cmd.Context(), o.Moment))
 	}
 	if err == nil {
 		err = export.Run(cmd.Context(), o, output)
 	}
 	return errors.Join(err, remove())
+}
+
+// job names the export for a run that resumes it, or is empty if none may. A running cluster moves on, and so do a backup's ends.
+func (f *exportFlags) job() string {
+	const layout = "2" // of the state file: the first had no sends
+	if f.place.url == "" || f.at == "end" {
+		return ""
+	}
+	return fmt.Sprintf("%q", []any{layout, f.place.url, f.at, f.partitions, f.match, f.format})
+}
+
+// checkEnds fails if the shards' ends may part a send from its write. That can be ruled out only by reading every user.
+func (f *exportFlags) checkEnds(ctx context.Context, m *archive.Moment) error {
+	if f.at == "end" && len(f.partitions) > 1 && len(m.ShardsRead()) > 1 {
+		return fmt.Errorf("%w, which may part a send between the chosen users from the write that made it", archive.ErrBrokenSends)
+	}
+	return m.CheckSends(ctx)
 }
 
 // names returns the partitions to read, or none for all.

@@ -11,6 +11,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/dustin/go-humanize/english"
+
 	"github.com/homestead-db/homestead/internal/backup/archive"
 	"github.com/homestead-db/homestead/internal/base/partition"
 	"github.com/homestead-db/homestead/internal/base/progress"
@@ -27,8 +29,10 @@ type Options struct {
 	Match string
 	// Expected are partitions that should have a key. One that has none is likely a mistake.
 	Expected [][]byte
-	Format   Format
-	Log      io.Writer
+	// BreakSends lets it succeed although it lacks sends that were under way.
+	BreakSends bool
+	Format     Format
+	Log        io.Writer
 }
 
 // Run writes the shards that the output lacks, and finishes that.
@@ -62,7 +66,10 @@ func Run(ctx context.Context, o Options, output *Output) error {
 		}
 		output.done.Erasures += digest
 		err = m.Each(ctx, shard, func(p *archive.Partition) error {
-			if p.Fenced() {
+			sends, err := command.UnsettledIn(p.Effects, []byte(o.Match))
+			if output.done.Sends = append(output.done.Sends, sends...); err != nil {
+				return err
+			} else if p.Fenced() {
 				output.done.Partial = append(output.done.Partial, string(p.Name))
 				return nil
 			}
@@ -96,7 +103,10 @@ func Run(ctx context.Context, o Options, output *Output) error {
 			return err
 		}
 	}
-	if err := output.finish(); err != nil {
+	underWay, err := m.UnderWay(ctx, output.done.Sends)
+	if err != nil {
+		return err
+	} else if err := output.finish(); err != nil {
 		return err
 	}
 	meter.Done()
@@ -108,7 +118,22 @@ func Run(ctx context.Context, o Options, output *Output) error {
 	} else if len(lacking) > 0 {
 		err = errors.Join(err, fmt.Errorf("there is no chosen key of partition %.64q at that moment", lacking[0]))
 	}
-	return err
+	return errors.Join(err, reportSends(o, underWay))
+}
+
+// reportSends tells of those that are in no key, though the writes that paid for them are.
+func reportSends(o Options, underWay []command.Unsettled) error {
+	if len(underWay) == 0 {
+		return nil
+	}
+	lack := fmt.Sprintf("%s under way at that moment, such as from %.64q to %.64q",
+		english.Plural(len(underWay), "send that was", "sends that were"), underWay[0].From, underWay[0].To)
+	if o.BreakSends {
+		_, err := fmt.Fprintf(o.Log, "It lacks %s.\n", lack)
+		return err
+	}
+	return fmt.Errorf("the export has every key, but lacks %s. Their senders' writes are in it, so totals are off. "+
+		"Export a moment at which no send is waiting, or accept that with --break-sends", lack)
 }
 
 // digestErasures returns a sum that changes with each erasure in some shards.

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/homestead-db/homestead/internal/core/stream"
+	"github.com/homestead-db/homestead/internal/redis/command"
 	"github.com/homestead-db/homestead/internal/sys/atomicfile"
 )
 
@@ -36,6 +37,8 @@ type state struct {
 	Partial []string `json:"partial,omitempty"`
 	// Filling says that the keys include the note of a whole restore.
 	Filling bool `json:"filling,omitempty"`
+	// Sends are those in the outboxes of these shards.
+	Sends []command.Unsettled `json:"sends,omitempty"`
 }
 
 // ToStream returns an output that cannot resume.

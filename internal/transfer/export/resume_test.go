@@ -26,8 +26,23 @@ func surely[T any](value T, err error) T {
 	return value
 }
 
-// newBackup returns one with the user b in its first shard and a in its second, and a function that adds a write at a date.
-func newBackup(t *testing.T) (*archive.Archive, func(stream.Date, ...string)) {
+// A backup has the user b in its first shard and a in its second.
+type backup struct {
+	*archive.Archive
+	bank *store.Bank
+	// run adds a user's write at a date.
+	run func(stream.Date, string, command.Program)
+}
+
+func (b backup) write(date stream.Date, user string, words ...string) {
+	p := command.Program{Mode: command.Atomic, Commands: [][][]byte{nil}}
+	for _, word := range words {
+		p.Commands[0] = append(p.Commands[0], []byte(word))
+	}
+	b.run(date, user, p)
+}
+
+func newBackup(t *testing.T) backup {
 	ctx := t.Context()
 	a := surely(archive.Create(ctx, new(buckettest.Memory), nil, archive.Origin{Cluster: "c", Regions: []string{"west"}, Shards: 2, Format: wire.Newest}))
 	var generations []*archive.Generation
@@ -36,11 +51,9 @@ func newBackup(t *testing.T) (*archive.Archive, func(stream.Date, ...string)) {
 		generations = append(generations, surely(g, g.Finish(ctx, surely(g.NewCopyWriter(nil).Close(ctx)))))
 	}
 	bank, _, _ := store.NewMemory().Shard(topology.SlotRange{End: topology.Slots})
-	write := func(date stream.Date, words ...string) {
-		name, p, pending := []byte(words[1]), command.Program{Commands: [][][]byte{nil}}, bank.NewPending()
-		for _, word := range words {
-			p.Commands[0] = append(p.Commands[0], []byte(word))
-		}
+	b := backup{Archive: a, bank: bank}
+	b.run = func(date stream.Date, user string, p command.Program) {
+		name, pending := []byte(user), bank.NewPending()
 		var tx store.Tx
 		pending.Begin(&tx, partition.Slot(name))
 		new(command.Runner).Run(&p, &tx, command.Env{Partition: name, NowMillis: 1e12}, nil)
@@ -50,13 +63,13 @@ func newBackup(t *testing.T) (*archive.Archive, func(stream.Date, ...string)) {
 		end.Cursor[0].Position++
 		surely(g.Append(ctx, []stream.Entry{{Point: end.Cursor[0], Date: date, Effects: effects}}, end))
 	}
-	write(2, "SET", "b", "secret")
-	write(2, "SET", "a", "kept")
-	return a, write
+	b.write(2, "b", "SET", "b", "secret")
+	b.write(2, "a", "SET", "a", "kept")
+	return b
 }
 
 func TestAResumedExportLeavesOutAUserWhoWasErasedMeanwhile(t *testing.T) {
-	a, write := newBackup(t)
+	a := newBackup(t)
 	path, errFull := filepath.Join(t.TempDir(), "out"), errors.New("the disk is full")
 	run := func(failAt string) error {
 		output := surely(ToFile(path, "job", false))
@@ -72,14 +85,14 @@ func TestAResumedExportLeavesOutAUserWhoWasErasedMeanwhile(t *testing.T) {
 	if err := run("a"); !errors.Is(err, errFull) || string(surely(os.ReadFile(path+partialSuffix))) != "secret" {
 		t.Fatalf("the first run gives %v", err)
 	}
-	write(3, "HS.ERASE", "b")
+	a.write(3, "b", "HS.ERASE", "b")
 	if err := run(""); err != nil || string(surely(os.ReadFile(path))) != "kept" {
 		t.Errorf("the second gives %q (%v)", surely(os.ReadFile(path)), err)
 	}
 }
 
 func TestAnExportNamesAUserWhoHasNoKey(t *testing.T) {
-	a, _ := newBackup(t)
+	a := newBackup(t)
 	names := [][]byte{[]byte("a"), []byte("A")}
 	o := Options{Moment: surely(a.At(t.Context(), 2, names)), Expected: names, Format: writeJSON, Log: io.Discard}
 	if err := Run(t.Context(), o, ToStream(io.Discard)); err == nil || !strings.Contains(err.Error(), `"A"`) {

@@ -1,0 +1,44 @@
+package archive
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"github.com/homestead-db/homestead/internal/base/partition"
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/redis/command"
+)
+
+// UnderWay returns those of some sends that are for a chosen partition, and that it has yet to run. It reads only their receivers.
+func (m *Moment) UnderWay(ctx context.Context, sends []command.Unsettled) ([]command.Unsettled, error) {
+	all := reading{Moment: m, ranks: m.chosenRanks()}
+	incoming := map[topology.Shard]map[string][]command.Unsettled{}
+	for _, s := range sends {
+		if shard := m.Topology().ShardOf(partition.Slot(s.To)); all.chosen(s.To) {
+			if incoming[shard] == nil {
+				incoming[shard] = map[string][]command.Unsettled{}
+			}
+			incoming[shard][string(s.To)] = append(incoming[shard][string(s.To)], s)
+		}
+	}
+	var underWay []command.Unsettled
+	for _, shard := range slices.Sorted(maps.Keys(incoming)) {
+		receivers, byName := *m, incoming[shard]
+		receivers.names, receivers.Advanced = nil, nil
+		names := slices.Sorted(maps.Keys(byName))
+		for _, name := range names {
+			receivers.names = append(receivers.names, []byte(name))
+		}
+		if err := receivers.Each(ctx, shard, func(p *Partition) error {
+			byName[string(p.Name)] = command.NotRun(p.Effects, byName[string(p.Name)])
+			return nil
+		}); err != nil {
+			return nil, err
+		}
+		for _, name := range names {
+			underWay = append(underWay, byName[name]...)
+		}
+	}
+	return underWay, nil
+}
