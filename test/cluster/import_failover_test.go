@@ -119,6 +119,18 @@ func TestAnImportCutsOverOnlyFromThePrimary(t *testing.T) {
 		m.expectDoubt(doubts, "has become a primary")
 	}, syncAtOnce...)
 
+	w.runMove("a promotion is remembered though the import has yet to write", func(m *move) {
+		replica := m.addReplica()
+		run := m.follow() // of a source without keys
+		m.promote(replica, 0)
+		run.cutOver().await("has become a primary")
+		run.kill()
+		m.addReplica() // so the source shows no sign of it
+		run = m.start()
+		run.await("has become a primary")
+		run.kill()
+	}, syncAtOnce...)
+
 	w.runMove("a replica was lost before the import began", func(m *move) {
 		m.promote(m.addReplica(), 0)
 		m.expectDoubt(m.doubts(), "has lost its replicas")

@@ -11,7 +11,6 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"github.com/homestead-db/homestead/internal/lab/knownbug"
 	"github.com/homestead-db/homestead/internal/transfer/load"
 )
 
@@ -188,9 +187,10 @@ func TestARunNoticesAPrimaryThatCameAndWentBetweenItsSurveys(t *testing.T) {
 		return []*load.Part{{IDs: []string{"history", slotsID}, SlotsID: slotsID}}
 	}
 	l.noteSource(survey("before any MIGRATE"))
-	knownbug.Expect(t, "import-from-an-emptied-server", func(t testing.TB) {
-		if len(l.strangers(survey("with its slots back, and empty"))) == 0 {
-			t.Error("it would delete the copies of the keys that left")
-		}
-	})
+	if len(l.strangers(survey("before any MIGRATE"))) > 0 {
+		t.Error("it distrusts a primary that has not changed")
+	}
+	if len(l.strangers(survey("with its slots back, and empty"))) == 0 {
+		t.Error("it would delete the copies of the keys that left")
+	}
 }

@@ -62,8 +62,6 @@ type ledger struct {
 	walk  uint32
 	// histories has the hashes of the source's present ids, each with an offset beyond which nothing has been copied.
 	histories map[uint64]int64
-	// surveyed says that this run has noted them.
-	surveyed bool
 	// parts counts those that the ids are of.
 	parts int
 	// memory is that of the source's parts. Each byte has a record, with its place for a hash.
@@ -323,7 +321,6 @@ func (l *ledger) noteSource(parts []*load.Part) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	present := map[uint64]bool{}
-	l.surveyed = true
 	for _, part := range parts {
 		for _, id := range part.IDs {
 			hash := xxhash.Sum64String(id)
@@ -374,7 +371,7 @@ func (l *ledger) continues(part *load.Part) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	ids := part.IDs
-	if part.SlotsID != "" && !l.surveyed { // Between two runs, its keys may have been with a primary that has come and gone.
+	if part.SlotsID != "" { // Between two surveys, its keys may have been with a primary that has come and gone.
 		ids = []string{part.SlotsID}
 	}
 	for _, id := range ids {

@@ -52,7 +52,7 @@ func (j *job) survey(ctx context.Context) ([]*load.Part, error) {
 	return j.source.survey(ctx, func(cause error) {
 		if doubt, ok := errors.AsType[load.Doubt](cause); ok {
 			j.ledger.noteMemory(doubt.Memory)
-			cause = errors.Join(cause, j.storeNotes())
+			cause = errors.Join(cause, j.storeNotes(doubt.OfReplica))
 		}
 		waiting(cause)
 	})

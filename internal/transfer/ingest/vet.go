@@ -29,7 +29,7 @@ func (p *pass) vet(ctx context.Context) error {
 		}
 	}
 	if differing.size() > 0 {
-		return fmt.Errorf("the source has restarted or is another server, or has lost a primary, and may have gone back to older data. It differs in %s from what this import copied, which stays in the cluster: %s\n"+
+		return fmt.Errorf("the source has restarted or is another server, or has lost a primary or moved slots, and may have gone back to older data. It differs in %s from what this import copied, which stays in the cluster: %s\n"+
 			"If it has kept its data, run the command once with --accept-restart. Otherwise give it its data back, or delete %s to begin a new import, which leaves the copies alone",
 			progress.Keys(differing.size()), examples(differing.all()), p.State)
 	}
@@ -40,12 +40,12 @@ func (p *pass) vet(ctx context.Context) error {
 // noteSource stores a survey for the passes and runs to come.
 func (p *pass) noteSource(parts []*load.Part) error {
 	p.ledger.noteSource(parts)
-	return p.storeNotes()
+	return p.storeNotes(false)
 }
 
-// storeNotes leaves no file behind an import that has written nothing.
-func (j *job) storeNotes() error {
-	if j.CheckOnly || j.ledger.empty() {
+// storeNotes leaves no file behind an import that has written nothing, unless the notes are all that would stop the next run.
+func (j *job) storeNotes(needed bool) error {
+	if !needed && (j.CheckOnly || j.ledger.empty()) {
 		return nil
 	}
 	return j.ledger.flush()

@@ -26,6 +26,8 @@ type successors struct {
 	Accounted string
 	// excusing says that the operator does so now.
 	excusing bool
+	// suspected says that the last look at the replicas found one that is not accounted for.
+	suspected bool
 }
 
 const excused, promoted = "excused", "promoted"
@@ -34,6 +36,8 @@ const excused, promoted = "excused", "promoted"
 type Doubt struct {
 	error
 	Memory string
+	// OfReplica says that one has been promoted, or may have been. Only Memory would tell a later run.
+	OfReplica bool
 }
 
 // Unwrap returns the cause.
@@ -47,6 +51,13 @@ func (s *successors) memory() string {
 	defer s.mu.Unlock()
 	text, _ := json.Marshal(s) // which has only strings
 	return string(text)
+}
+
+func (s *successors) doubt(cause error) Doubt {
+	memory := s.memory()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return Doubt{cause, memory, s.suspected}
 }
 
 // requirePrimary fails if a server that says in its INFO that it is a primary may have been replaced.
@@ -86,6 +97,7 @@ func (s *successors) requireNone(ctx context.Context, o redis.Options, primary m
 	if s.excusing {
 		s.Accounted, s.excusing = syncs, false
 	}
+	s.suspected = err != nil
 	return withAdvice(err)
 }
 

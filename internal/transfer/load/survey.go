@@ -105,7 +105,7 @@ func (s *Server) survey(ctx context.Context) ([]*Part, error) {
 		err = s.successors.requirePrimary(ctx, s.seed, s.Options, p.info)
 	}
 	if err != nil {
-		return nil, Doubt{err, s.successors.memory()}
+		return nil, s.successors.doubt(err)
 	}
 	p.Memory = s.successors.memory()
 	return []*Part{p}, nil

@@ -14,4 +14,6 @@ A missing S3 bucket already counted as an outage, and now has a test. By reading
 
 **What no process can tell.** One that starts without the share sees just what it would see if the folder had been emptied. It mends its history as lost, and [leaves backups to the others](../backups/unmounted-share-takes-the-backup.md). Only Linux is asked about mounts.
 
+[A marker](share-behind-a-link-passes-for-lost-objects.md) has since replaced the mount point, and ended that case.
+
 **Tests.** `TestAMissingFileOfKeysIsNoMissingObject` and `TestAFolderIsABucketOnlyWhileItHasItsMarker`.
