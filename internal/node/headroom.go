@@ -62,6 +62,7 @@ func (n *node) startCoordinator() (stop func()) {
 	running.Go(func() { every(ctx, tendInterval, n.store.Scrub) })
 	running.Go(func() { every(ctx, tendInterval, n.store.TendMemory) })
 	running.Go(func() { every(ctx, tendInterval, func() { s.reclaim(ctx) }) })
+	running.Go(func() { n.watchVersioning(ctx) })
 	n.tendBucket(ctx, &running)
 	return func() {
 		cancel()

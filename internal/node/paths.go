@@ -7,7 +7,6 @@ import (
 	"path/filepath"
 
 	"github.com/homestead-db/homestead/internal/node/config"
-	"github.com/homestead-db/homestead/internal/storage/bucket"
 	"github.com/homestead-db/homestead/internal/storage/marks"
 	"github.com/homestead-db/homestead/internal/sys/atomicfile"
 )
@@ -28,18 +27,7 @@ func CheckPaths(p *config.Process) error {
 		dir := filepath.Join(p.Dir, part)
 		problems = append(problems, cmp.Or(atomicfile.Try(dir), mayChangeAll(dir)))
 	}
-	problems = append(problems, checkBucket("history_bucket", p.HistoryBucket))
-	if p.Backup != nil {
-		problems = append(problems, checkBucket("backup.to", p.Backup.To))
-	}
-	return errors.Join(problems...)
-}
-
-func checkBucket(key string, b bucket.Bucket) error {
-	if err := bucket.CheckMarker(b); err != nil {
-		return fmt.Errorf("%s: %w", key, err)
-	}
-	return nil
+	return errors.Join(append(problems, checkMarkers(p))...)
 }
 
 func explain(err error, why string) error {

@@ -33,6 +33,7 @@ func (n *node) status() status.Node {
 		s.Waiting = append(s.Waiting, status.Wait{For: "the disk, which does not respond"})
 	} else if n.store != nil {
 		s.GivenUp, s.SparedList, s.Unnoted = n.store.GivenUp(), n.sparedList(), n.marks.Unnoted()
+		s.Buckets = n.bucketStatus()
 		if n.opening.done.Load() && n.store.Tier().Unaudited() && n.store.RemoteBytes() > 0 {
 			s.Waiting = append(s.Waiting, status.Wait{For: "a first look at its objects in the bucket"})
 		}

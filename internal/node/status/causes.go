@@ -102,6 +102,9 @@ func (c Cluster) causes() (lines []string) {
 	}
 	lines = append(lines, c.overloads()...)
 	trouble("has left objects in the bucket that other folders or clusters may need, as listed in ", func(n NodeHealth) string { return n.SparedList })
+	for _, w := range bucketWarnings {
+		trouble(w.cause, w.subject)
+	}
 	trouble("has set aside data that the cluster went on without, in ", func(n NodeHealth) string { return strings.Join(n.GivenUp, ", ") })
 	trouble("", func(n NodeHealth) string { return n.Slow })
 	return lines

@@ -78,6 +78,8 @@ type Node struct {
 	GivenUp []string `json:"given_up,omitempty"`
 	// SparedList is the file that lists the objects in the bucket which only other folders may need.
 	SparedList string `json:"spared_list,omitempty"`
+	// Buckets has the warnings about its own.
+	Buckets Buckets `json:"buckets,omitzero"`
 	// Unnoted says that it cannot note on its machine which folder it serves from.
 	Unnoted bool `json:"unnoted,omitempty"`
 	// Refusal says why a peer that it has just reached would not talk to it, or it to that peer.
@@ -163,6 +165,7 @@ type NodeHealth struct {
 	LimitsMet   []string `json:"limits_met,omitempty"`
 	GivenUp     []string `json:"given_up,omitempty"`
 	SparedList  string   `json:"spared_list,omitempty"`
+	Buckets     Buckets  `json:"buckets,omitzero"`
 	Unnoted     bool     `json:"unnoted,omitempty"`
 	Refusal     string   `json:"refusal,omitempty"`
 	Certificate string   `json:"certificate,omitempty"`
@@ -244,7 +247,7 @@ func summarizeRegion(name string, roster Roster, answers []Answer) Region {
 		}
 		s := answers[i].Status
 		node := NodeHealth{Member: member, Version: s.Version, Ready: s.Ready, Replicas: len(s.Cells), Waiting: s.Waiting}
-		node.SparedList, node.Unnoted = s.SparedList, s.Unnoted
+		node.SparedList, node.Buckets, node.Unnoted = s.SparedList, s.Buckets, s.Unnoted
 		node.GivenUp, node.Disk, node.Refusal, node.Certificate, node.Reload = s.GivenUp, s.Disk, s.Refusal, s.Certificate, s.Reload
 		node.Slow, node.LimitsMet = s.Slow, s.LimitsMet
 		if !s.Clock.Unknown || s.Refusal == "" { // or else that is why it hears no other clock

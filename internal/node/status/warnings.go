@@ -92,5 +92,8 @@ func (a *adviser) heedWarnings() {
 		`Delete what %s set aside, or first read it as "Data that was given up" in docs/failures.md says`)
 	having("", func(n NodeHealth) string { return n.SparedList },
 		"Keep the objects listed by %s while any cluster that this one was copied from or to may run, or any old folder may return. Delete them after that")
+	for _, w := range bucketWarnings {
+		having("", w.subject, w.remedy)
+	}
 	having(starved, func(n NodeHealth) string { return n.Slow }, "Give %s more CPU time: raise their quota, or move other work away")
 }

@@ -8,6 +8,8 @@ import (
 	"io"
 	"os"
 	"slices"
+
+	"github.com/homestead-db/homestead/internal/storage/history"
 )
 
 // Each object has a key of its own, which only its stub has. The file is encrypted in records, so that any range can be read.
@@ -24,6 +26,16 @@ type objectKey []byte
 
 // encrypts reports whether new objects get a key.
 func (t *Tier) encrypts() bool { return t.Unencrypted == nil || !t.Unencrypted() }
+
+// ClearObjects counts the files whose objects have no key.
+func ClearObjects(files []*history.File) (count int) {
+	for _, f := range files {
+		if o, remote := f.Remote().(*object); remote && o.key == nil {
+			count++
+		}
+	}
+	return count
+}
 
 func (t *Tier) newKey() (k objectKey) {
 	if t.encrypts() {

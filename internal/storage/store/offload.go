@@ -45,6 +45,14 @@ func (s *Store) RemoteBytes() (sum int64) {
 	return sum
 }
 
+// ClearObjects counts those of them that are not encrypted.
+func (s *Store) ClearObjects() (count int) {
+	for _, v := range s.opened() {
+		count += offload.ClearObjects(v.banks[v.liveBank.Load()].files.Load().Files())
+	}
+	return count
+}
+
 // Holding says what the shard is to have on its disk.
 func (sh *Bank) Holding() *offload.Holding { return &sh.holding }
 
