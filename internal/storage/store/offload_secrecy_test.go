@@ -40,10 +40,13 @@ func TestObjectsFromBeforeAnUpgradeAreReadAndThenEncrypted(t *testing.T) {
 	if err := takeRole(x.Bank, offload.Nothing); err == nil || x.Damage() != nil {
 		t.Fatalf("without the bucket, the move gives %v, and the damage is %v", err, x.Damage())
 	}
+	if stubs := len(filesIn(x.disk, x.dir, "*"+history.StubSuffix)); x.store.ClearObjects() != stubs || stubs == 0 {
+		t.Errorf("it reports %d of its %d objects as in the clear", x.store.ClearObjects(), stubs)
+	}
 	x.bucket.Down.Store(false)
 	check(takeRole(x.Bank, offload.Nothing))
 	objects := len(filesIn(x.disk, x.dir, "*"+history.StubSuffix))
-	if sweepBucket(x.store, "a"); x.inTheClear() || x.objects() != objects {
+	if sweepBucket(x.store, "a"); x.inTheClear() || x.store.ClearObjects() != 0 || x.objects() != objects {
 		t.Errorf("there are %d objects for %d, and a value in the clear: %v", x.objects(), objects, x.inTheClear())
 	}
 	x.restart()

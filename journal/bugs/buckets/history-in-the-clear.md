@@ -8,6 +8,6 @@ v0.7.0 cannot read these, so they begin with format 7. An older object is then f
 
 The first attempt took a whole object for missing once one record had failed. Now only the reads of that record fail.
 
-**Cost.** Objects grow by 0.4%, and a read fetches up to 8 KiB more. After `finish-upgrade`, every object is downloaded and uploaded once. That waits while a disk lacks room for eight such files, as any fetch does. At first nothing reported that wait. Now status names each node that has a stub without a key (`TestStatusWarnsOfWhatABucketGivesAway`). A damaged byte fails the reads of 4 KiB of entries, and not of one. A copy of given-up data loses the rest of that object, as it did before if the entry was in use.
+**Cost.** Objects grow by 0.4%, and a read fetches up to 8 KiB more. After `finish-upgrade`, every object is downloaded and uploaded once. That waits while a disk lacks room for eight such files, as any fetch does. At first nothing reported that wait. Now status names each node that has a stub without a key (`TestStatusWarnsOfWhatABucketGivesAway`, `storage/older_bucket_waits_for_its_marker.py`). A damaged byte fails the reads of 4 KiB of entries, and not of one. A copy of given-up data loses the rest of that object, as it did before if the entry was in use.
 
 **Tests.** `TestObjectsOfHistoryAreEncrypted`, `TestObjectsFromBeforeAnUpgradeAreReadAndThenEncrypted` and `TestAChangedByteOfAnObjectCostsOnlyItsNeighbours` in `internal/storage/store`, and `storage/history_is_encrypted_after_an_upgrade.py`. The tests of erasure searched objects for plain text. They now decrypt them with the stubs' keys, and fail on any that they cannot.

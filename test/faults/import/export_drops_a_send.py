@@ -1,7 +1,8 @@
 """Buyers pay sellers by HS.SEND while an export is taken. The export must have all the money, or fail and say how many sends it lacks."""
 from lib.backups import *
+from lib.valkey import valkey
 
-with cluster("--memory", "128MiB", "--shards", "2") as c:
+with cluster("--memory", "128MiB", "--shards", "2") as c, valkey() as other:
     c.conn("us-west").load([("SET", f"balance:{{us-west/b{i}}}", 10_000) for i in range(20)])
     done = threading.Event()
 
@@ -13,11 +14,13 @@ with cluster("--memory", "128MiB", "--shards", "2") as c:
     (payer := threading.Thread(target=pay)).start()
     time.sleep(2)
     export = lambda *flags: tool(c, "export", "--addr", c.nodes("us-west")[0]["addr"], *flags)
-    lines, commands, accepted = export(), export("--format", "resp"), export("--break-sends")
+    file = f"{c.dir}/commands"
+    lines, commands, accepted = export(), export("--format", "resp", "--out", file), export("--break-sends")
     done.set(), payer.join()
-    need(c.wait(lambda: export().returncode == 0, 30), "an export fails though nobody pays")
+    until_answered(lambda: export().returncode == 0 or Error(), 30, "an export fails though nobody pays")
     in_lines = lambda d: sum(int(json.loads(line)["value"]) for line in d.stdout.splitlines())
-    in_commands = lambda d: sum(map(int, re.findall(r"(?m)^-?\d+$", d.stdout)))
+    subprocess.run(["redis-cli", "-p", str(other.port), "--pipe"], stdin=open(file), check=True)
+    in_commands = lambda _: sum(map(int, other.ask("MGET", *other.ask("KEYS", "*"))))
     lacks = []
     for d, count in (lines, in_lines), (commands, in_commands), (accepted, in_lines), (export(), in_lines):
         lacks.append(lack := 200_000 - count(d))
