@@ -74,6 +74,6 @@ func (n *node) bucketStatus() (s status.Buckets) {
 	if asked := n.versioning.Load(); asked != nil {
 		s = *asked
 	}
-	s.ClearObjects = n.store.ClearObjects()
+	s.Failing, s.ClearObjects = n.store.Tier().Failing(), n.store.ClearObjects()
 	return s
 }

@@ -2,8 +2,10 @@ package status
 
 import "strings"
 
-// Buckets says what a node's may give away.
+// Buckets says what is wrong with a node's.
 type Buckets struct {
+	// Failing says that its last request for history has failed.
+	Failing bool `json:"failing,omitempty"`
 	// Versioned has the configuration's keys for those that keep what is deleted, and MaybeVersioned for those that refuse to tell.
 	Versioned      []string `json:"versioned,omitempty"`
 	MaybeVersioned []string `json:"maybe_versioned,omitempty"`
@@ -17,7 +19,19 @@ type bucketWarning struct {
 	cause, remedy string
 }
 
+func historyIf(holds bool) string {
+	if holds {
+		return "history_bucket"
+	}
+	return ""
+}
+
 var bucketWarnings = []bucketWarning{
+	{
+		func(n NodeHealth) string { return historyIf(n.Buckets.Failing) },
+		"requests fail in ",
+		"See in the logs of %s why the bucket for history fails. A folder must be mounted, and have the file homestead-bucket",
+	},
 	{
 		func(n NodeHealth) string { return strings.Join(n.Buckets.Versioned, " and ") },
 		"erased users stay in the bucket, as versioning is on for ",
@@ -29,12 +43,7 @@ var bucketWarnings = []bucketWarning{
 		"Give the bucket's keys on %s the right s3:GetBucketVersioning",
 	},
 	{
-		func(n NodeHealth) string {
-			if n.Buckets.ClearObjects == 0 {
-				return ""
-			}
-			return "history_bucket"
-		},
+		func(n NodeHealth) string { return historyIf(n.Buckets.ClearObjects > 0) },
 		"an earlier release's objects are not yet encrypted in ",
 		"Let %s encrypt the older objects, which takes a working bucket, and 2 GiB of disk beyond the reserve and a twentieth of the data",
 	},

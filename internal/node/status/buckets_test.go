@@ -17,6 +17,7 @@ func TestStatusWarnsOfWhatABucketGivesAway(t *testing.T) {
 		Buckets
 		cause, remedy string
 	}{
+		{Buckets{Failing: true}, "west-0: requests fail in history_bucket", "the file homestead-bucket"},
 		{Buckets{Versioned: []string{"backup.to"}}, "west-0: erased users stay in the bucket, as versioning is on for backup.to", "Suspend versioning"},
 		{Buckets{MaybeVersioned: []string{"history_bucket"}}, "whether versioning is on for history_bucket", "s3:GetBucketVersioning"},
 		{Buckets{ClearObjects: 3}, "west-0: an earlier release's objects are not yet encrypted", "Let west-0 encrypt"},

@@ -51,8 +51,11 @@ func (t *Tier) Move(bank Bank, roomBytes int64) (moved bool, err error) {
 	return err == nil, bank.Note(err)
 }
 
-// failing reports that the last request has failed.
-func (t *Tier) isFailing() bool {
+// Failing reports that the last request has failed. The tier may be nil.
+func (t *Tier) Failing() bool {
+	if t == nil {
+		return false
+	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	return t.failing
@@ -68,7 +71,7 @@ func (t *Tier) Pin(bank Bank, wanted []history.Extent, roomBytes func() int64) (
 			continue
 		}
 		// Its entries are about to be written again, and the upkeep of other shards waits meanwhile.
-		if err = history.ErrUnavailable; 2*f.Bytes <= roomBytes() && !t.isFailing() {
+		if err = history.ErrUnavailable; 2*f.Bytes <= roomBytes() && !t.Failing() {
 			err = t.fetch(bank, f)
 		}
 	}

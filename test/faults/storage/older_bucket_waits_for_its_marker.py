@@ -24,6 +24,7 @@ with real("0afbe02d", regions=("west", "east"), shards=1) as c:
     c.start(*c.names())
     status = lambda: c.run("west-1", "status")[1]
     need(c.wait(lambda: "not yet encrypted" in status(), 60), "status hides the objects in the clear")
+    need(c.wait(lambda: "homestead-bucket" in status(), 30), "status does not name the marker")
     print(status())
     subprocess.run(refused.stderr.split("writes to it: ")[1], shell=True, check=True)
     need(check().returncode == 0, "the check still fails")
