@@ -194,10 +194,11 @@ func TestRestoringOrErasingAUserLeavesSendsAlone(t *testing.T) {
 	url := buckettest.Folder(t)
 	w := startWith(t, dev.Options{Shards: 3, Workload: &workload.Workload{Regions: []string{usWest, usEast}, RTTMillis: [][]float64{{0, 10}, {10, 0}}}})
 	sent := 0
-	pay := func(more ...any) {
+	sendAnd := func(command, key string) {
 		sent++
-		w.surely(usWest, append([]any{"HS.DO", "{ann}", "ONCE", sent, "RUN", 2, "DECR", "{ann}", 3, "HS.SEND", "INCR", "{bob}", 4, "HS.SEND", "SET", "last{bob}", sent}, more...)...)
+		w.surely(usWest, "HS.DO", "{ann}", "ONCE", sent, "RUN", 3, "HS.SEND", "INCR", "{bob}", 4, "HS.SEND", "SET", "last{bob}", sent, 2, command, key)
 	}
+	pay := func() { sendAnd("DECR", "{ann}") }
 	expectPaid := func(times int) {
 		t.Helper()
 		w.eventually("the last send", func() error {
@@ -218,13 +219,15 @@ func TestRestoringOrErasingAUserLeavesSendsAlone(t *testing.T) {
 	restore := []string{"restore", "--from", url, "--addr", w.addrIn(usWest), "--at", moment, "--replace", "--partition"}
 	pay()
 	w.expectTool(true, "Restored", append(restore, "ann", "--break-sends")...)
-	pay(2, "HS.ERASE", "{ann}")
+	sendAnd("HS.ERASE", "{ann}")
 	expectPaid(4)
 
 	// The next relays find those sends unsettled, and offer them again.
 	w.surely(usWest, "HS.ERASE", "{bob}")
+	reusable := time.After(2500 * time.Millisecond) // an erased tag takes no send for 2 s
 	w.fault("kill", w.cluster.Regions...)
 	w.fault("start", w.cluster.Regions...)
+	<-reusable
 	pay()
 	expectPaid(1)
 }

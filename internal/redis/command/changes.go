@@ -67,11 +67,20 @@ func (p page) withInt(name string, n int64) page {
 // change returns the fields that every entry begins with. They are valid until its next call.
 func (o *object) change(op string, k kind) page {
 	r := o.r
-	fields := page(r.fields[:0]).with("key", o.key).with("op", []byte(op)).with("type", []byte(kindNames[k])).withInt("time", r.earliest())
+	fields := page(r.fields[:0]).with("key", o.key).with("op", []byte(op)).with("type", []byte(kindNames[k])).withInt("time", r.changeTime())
 	if k != noKind && o.deadline != 0 {
 		fields = fields.withInt("expires", o.deadline)
 	}
 	return fields
+}
+
+// changeTime is later than the partition's last erasure, whatever the clock of the home that made that. A stream that is told of the
+// erasure again hides all up to its date. The marker lasts a day beyond that date, and unlike the tombstone is missed without the disk.
+func (r *Runner) changeTime() int64 {
+	if r.erasedUpTo() == 0 {
+		return r.earliest()
+	}
+	return max(r.earliest(), r.erasedAt()+1)
 }
 
 func (o *object) log(fields page) {

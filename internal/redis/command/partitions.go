@@ -85,11 +85,17 @@ const errErasesPart replyError = "ERR the partition has too many keys to erase i
 
 const errErasedTooOften replyError = "ERR the partition has been erased too often; wait a minute, or use DEL"
 
+const errKeepsReply replyError = "ERR under a ONCE id, only HS.REQUIRE and HS.SEND may come before HS.ERASE, as the stored reply outlasts the erasure; " +
+	"read the keys first, in a request of their own"
+
 // erase is HS.ERASE. Beside deleting the keys, it leaves two things. A marker among the partition's outcomes voids
 // their replies, and has each replica purge its disk. A tombstone stays for good, so that no restore undoes it.
 func erase(r *Runner, _ [][]byte) error {
 	if len(r.env.Partition) > MaxKeyBytes && !r.restoring { // v0.7.0 took such names
 		return errKeyTooLong
+	} else if r.remembering && r.mayHaveRead {
+		r.refuse(errKeepsReply)
+		return r.refusal
 	}
 	marker, ok := once.Marker(r.erasedUpTo(), r.latest())
 	if !ok {
@@ -140,7 +146,7 @@ func appendTombstoneKey(b, name []byte) []byte {
 
 // erasedAt returns the Unix millisecond of the partition's last erasure, or zero.
 func (r *Runner) erasedAt() int64 {
-	stored, _ := r.load(store.Members, appendTombstoneKey(nil, r.env.Partition))
+	stored, _ := r.tx.Get(store.Members, appendTombstoneKey(nil, r.env.Partition))
 	at, _ := binary.Uvarint(stored)
 	return int64(at)
 }

@@ -31,7 +31,7 @@ const (
 	errSendScattered replyError = "CROSSSLOT The command in HS.SEND must have its keys in one partition"
 	errSendAgain     replyError = "ERR a script that was sent with HS.SEND cannot send another script"
 	errSendUntagged  replyError = "ERR the sender of HS.SEND must have a hash tag, or a key that could be one"
-	errReceiverGone  replyError = LoadErasedCode + " the receiver was erased while the send was on its way"
+	errReceiverGone  replyError = LoadErasedCode + " the receiver was erased while the send was on its way, or just before"
 	errEarly         replyError = EarlyCode + " the partition's home has yet to reach the date"
 
 	// numbersPerMilli leaves a number within seven bytes.
@@ -181,7 +181,7 @@ func (r *Runner) receive(s *event.Send, first, abandoned bool) (failed bool) {
 	} else if abandoned && !listing {
 		r.post(s.From, s.Command)
 		return true
-	} else if listing || isPurgeStep(s) || r.erasedAt() < s.AtMillis {
+	} else if listing || isPurgeStep(s) || !r.mayBeErasedSince(s.AtMillis) {
 		err = r.runCommand(s.Command, true)
 		err = cmp.Or(err, r.broken())
 		r.payment = payment{} // each send is a transaction of its own, whose failure is not the delivery's
@@ -203,6 +203,15 @@ func (r *Runner) receive(s *event.Send, first, abandoned bool) (failed bool) {
 	}
 	r.post(s.From, failureOf(s, err.Error()))
 	return true
+}
+
+// skewMillis is how far one home's date may be ahead of another's, while the cluster accepts both clocks.
+const skewMillis = 2000
+
+// mayBeErasedSince takes a date of another home's.
+func (r *Runner) mayBeErasedSince(atMillis int64) bool {
+	erasedAt := r.erasedAt()
+	return erasedAt != 0 && atMillis <= erasedAt+skewMillis
 }
 
 // The record of a failure keeps so much of its error. If it has to be abridged, it keeps as much of each of its first few words.

@@ -67,7 +67,7 @@ func TestASendRunsOnceThroughErasuresOfBothSides(t *testing.T) {
 	sender.expect(program(Atomic, "hs.send append {q} a; hs.send append {q} b; hs.erase {p}"), "*3 +OK +OK :0")
 	receiver.expect(parcel(event.Deliver, receiver.env.NowMillis, sender.outbox()), "-EARLY …")
 	receiver.deliverAll(sender.outbox()[:1])
-	receiver.env.NowMillis -= 2000 // so that no send counts as older than the erasure
+	receiver.env.NowMillis -= 2000 + skewMillis // so that no send counts as older than the erasure
 	receiver.check("hs.erase {q}", ":1")
 	sender.env.NowMillis -= 1000
 	sender.expect(program(Atomic, "hs.send append {q} c"), "*1 +OK")
@@ -84,7 +84,7 @@ func TestASendUnderWayRevivesNoErasedReceiver(t *testing.T) {
 	sender.expect(program(Atomic, "hs.send set {q} secret"), "*1 +OK")
 	receiver.env.NowMillis += 1000
 	receiver.check("hs.erase {q}", ":0")
-	sender.env.NowMillis += 1001
+	sender.env.NowMillis += 1001 + skewMillis
 	sender.expect(program(Atomic, "hs.send set {q}later 1"), "*1 +OK")
 	receiver.deliverAll(sender.outbox())
 	receiver.check("mget {q} {q}later", "*2 $-1 $1 1")

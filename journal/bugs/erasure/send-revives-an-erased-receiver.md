@@ -16,11 +16,11 @@ Two of the cluster's own sends must be exempt, which they were not when restored
 
 ## Clocks that differ
 
-**Open.** The two dates come from different homes, whose clocks may differ by a second or two. With one region 0.8 s fast, its sends revived users who were erased right after. And sends from elsewhere failed, if they came right after an erasure there.
+The two dates come from different homes, whose clocks may differ by a second or two. With one region 0.8 s fast, its sends revived users who were erased right after. And sends from elsewhere failed, if they came right after an erasure there.
 
 | Option | Against it |
 |---|---|
-| A margin of two seconds | It fails the first sends to every tag that is used again at once, though all clocks are right. |
+| A margin of two seconds, which was chosen in the end | It fails the first sends to every tag that is used again at once, though all clocks are right. |
 | `HS.ERASE` waits that margin out | That takes longer than any answer may. |
 | The sender first asks the receiver's home | Each send would take another round trip. |
 | The relay measures the difference | It may be in a third region, and comes after the fact. |
@@ -33,4 +33,6 @@ Two of the cluster's own sends must be exempt, which they were not when restored
 
 **Why it was undone.** A model that tested it found that each node had a lag of its own. With two fast clocks in a region of five nodes, or for a second after a step, leaders in a region with right clocks were 0.8 s apart. A fifth of their erased users got the sent value back, where none had before. `events/wrong_clocks_reorder_erasures_in_a_right_region.py` guards against that. A cure needs one lag that a region's nodes agree on, and that never falls at once.
 
-**Tests.** `TestClocksThatDifferDoNotReorderASendAndAnErasure` and `events/skewed_send_revives_an_erased_user.py` are expected to fail.
+**The fix.** A send fails if it is dated up to 2 s after the tombstone. That is twice the widest spread of clocks that a node accepts. A send that fails goes back to its sender, so the margin loses nothing, while a revived user cannot be noticed. A tag that is used again takes no send for 2 s, give or take the clocks' difference.
+
+**Tests.** `TestASendFromAFastClockRevivesNoErasedReceiver`, `TestClocksThatDifferDoNotReorderASendAndAnErasure` and `events/skewed_send_revives_an_erased_user.py`. Where tests had a send follow an erasure, it now waits the margin out.

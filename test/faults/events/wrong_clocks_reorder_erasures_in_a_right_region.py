@@ -1,7 +1,7 @@
-"""erasing.md: at once, "the tag can be used again", and "a send that is on its way to the user fails".
+"""erasing.md: a send that is on its way to the user fails, as does one in the next 2 s.
 
 All senders and receivers live in east, whose clocks are right throughout. No link is cut and no node stops. A send that is followed by its
-receiver's erasure must leave no key, and one that comes 100 ms after the erasure's reply must arrive.
+receiver's erasure must leave no key, and one that comes 2.1 s after the erasure's reply must arrive.
 By default regions have five nodes, and two of west's are steadily 0.8 s fast. With --step they have three, and west's clocks go 0.8 s fast and
 back, every 3 s. With --control all clocks stay right."""
 from lib.backups import *
@@ -12,16 +12,16 @@ step = "--step" in sys.argv
 
 def pairs(c, name, meanwhile):
     gone, back, done = [], [], threading.Event()
-    def work(t):
+    def work(t):  # most spend their time waiting
         conn = c.conn(f"east-{t % 3 + 1}")
         conn.sock.settimeout(60)
         for i in itertools.takewhile(lambda _: not done.is_set(), itertools.count()):
             sender, key = f"{{east/s{name}.{t}.{i}}}", f"{{east/r{name}.{t}.{i}}}"
             send, erase = lambda: conn("HS.DO", sender, "RUN", 4, "HS.SEND", "SET", key, "secret"), lambda: conn("HS.ERASE", key)
-            first, second, kind = (send, erase, gone) if t % 2 else (erase, send, back)
-            if not isinstance(first(), Error) and not time.sleep(0 if t % 2 else .1) and not isinstance(second(), Error):
+            first, second, kind = (send, erase, gone) if t < 4 else (erase, send, back)
+            if not isinstance(first(), Error) and not time.sleep(0 if t < 4 else 2.1) and not isinstance(second(), Error):
                 kind.append((key, sender))
-    threads = [threading.Thread(target=work, args=(t,)) for t in range(8)]
+    threads = [threading.Thread(target=work, args=(t,)) for t in range(88)]
     [t.start() for t in threads], meanwhile(), done.set(), [t.join() for t in threads], time.sleep(5)
     has = lambda ps, key: until_answered(lambda: c.conn("east-1").pipeline([("EXISTS", key(*p)) for p in ps]), 40, "no read")
     revived = sum(has(gone, lambda k, s: k))
