@@ -25,24 +25,44 @@ func Check(p *config.Process) error {
 	if p.IsGateway() {
 		return openfiles.Current().Check(nodes, 0)
 	}
-	disk, dir := cmp.Or(p.FS, vfs.Default), filepath.Join(p.Dir, storeFolder)
-	if err := openfiles.Current().Check(nodes, store.FilesToOpen(disk, dir, replicasOf(p))); err != nil {
+	files := store.FilesToOpen(cmp.Or(p.FS, vfs.Default), filepath.Join(p.Dir, storeFolder), replicasOf(p))
+	if err := openfiles.Current().Check(nodes, files); err != nil {
 		return err
 	}
+	found, err := checkFolder(p)
+	if err != nil {
+		return err
+	}
+	return checkRestored(found)
+}
+
+// checkFolder returns the zero folder if the node has none yet.
+func checkFolder(p *config.Process) (found folder.Folder, err error) {
+	disk, dir := cmp.Or(p.FS, vfs.Default), filepath.Join(p.Dir, storeFolder)
 	if _, err := os.Stat(p.Dir); errors.Is(err, fs.ErrNotExist) {
-		return nil
+		return found, nil
 	}
 	if err := store.CheckUpgrade(disk, dir); err != nil {
-		return err
+		return found, err
 	}
-	if found, err := folder.Check(p.Dir, p.Cluster, p.Self); err != nil || found.Claimed {
-		return err
+	if found, err = folder.Check(p.Dir, p.Cluster, p.Self); err != nil || !found.ShutsOutEarlier() {
+		return found, err
 	}
-	// Once it is claimed, no earlier release can use the folder.
 	if err := errors.Join(mayChange(p.Dir), mayChangeAll(dir), mayChangeAll(filepath.Join(p.Dir, logFolder))); err != nil {
-		return err
+		return found, err
 	}
-	return checkRoomToConvert(disk, dir, p.Cluster)
+	return found, checkRoomToConvert(disk, dir, p.Cluster)
+}
+
+func checkRestored(f folder.Folder) error {
+	if f.Restoring != 0 {
+		return fmt.Errorf("%s is halfway through a restore: run `homestead restore-folders --in-place --founding %v CONFIG` again", f.Dir, f.Restoring)
+	} else if f.NeedsRestore() {
+		return fmt.Errorf("%s is in the format of v0.6.0 or older, which does not show whether it is the node's latest folder, and is left as it is: "+
+			"stop every node, and run `homestead restore-folders --in-place CONFIG` for each; "+
+			"if the other nodes are in a later format, and were upgraded without this folder, empty it instead", f.Dir)
+	}
+	return nil
 }
 
 // WaitsOut reports whether an error of Check's is one that a running node waits out.

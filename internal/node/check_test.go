@@ -35,7 +35,7 @@ func TestAnUpgradeIsCheckedWhileTheOlderReleaseRuns(t *testing.T) {
 	defer func() { _ = running.Close() }()
 	expect := func(complaint string) {
 		t.Helper()
-		if err := Check(p); (err == nil) != (complaint == "") || err != nil && !strings.Contains(err.Error(), complaint) {
+		if err := Check(p); err == nil || !strings.Contains(err.Error(), complaint) {
 			t.Errorf("the check gave %v, want %q", err, complaint)
 		}
 		if identity, _ := os.ReadFile(filepath.Join(p.Dir, folder.Identity)); string(identity) != older {
@@ -43,7 +43,7 @@ func TestAnUpgradeIsCheckedWhileTheOlderReleaseRuns(t *testing.T) {
 		}
 	}
 	p.FS = diskWithRoom{vfs.Default, 1 << 30}
-	expect("")
+	expect("homestead restore-folders --in-place")
 	p.FS = diskWithRoom{vfs.Default, 1 << 20}
 	expect("MiB of free space")
 	if os.Getuid() != 0 {

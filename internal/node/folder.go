@@ -30,12 +30,15 @@ const (
 	folderInterval = 250 * time.Millisecond
 )
 
-// openStore converts an earlier release's folder only once all else that a start needs is
+// openStore claims an earlier release's folder only once all else that a start needs is
 // known to be there. Up to then that release can still use it.
 func (n *node) openStore(ctx context.Context) (err error) {
 	p := n.config
 	found, err := n.awaitFolder(ctx)
 	if err != nil {
+		return err
+	}
+	if err := checkRestored(found); err != nil {
 		return err
 	}
 	if found.IdentityDamage != "" {
@@ -48,7 +51,7 @@ func (n *node) openStore(ctx context.Context) (err error) {
 	if n.marks, err = marks.Open(p.Dir, identity, p.Cluster.Shards); err != nil {
 		return fmt.Errorf("keeping the marks that tell a crash from an old disk: %w", err)
 	}
-	if !found.Claimed {
+	if found.ShutsOutEarlier() {
 		if err := tryPorts(p.PeerListen, p.ClientListen, p.ClusterListen); err != nil {
 			return err
 		}
@@ -163,11 +166,6 @@ func (n *node) takeFolder(found folder.Folder) (err error) {
 	}
 	if err := n.anchor.Lock(); err != nil {
 		return err
-	}
-	if !found.Claimed {
-		if err := cmp.Or(anchor.CheckUnused(store), anchor.CheckUnused(store+".old")); err != nil { // where v0.4.0 converts it
-			return err
-		}
 	}
 	if n.folder, err = folder.Check(p.Dir, p.Cluster, p.Self); err != nil || n.folder != found {
 		return errors.Join(fmt.Errorf("%s changed while it was being opened", p.Dir), err)

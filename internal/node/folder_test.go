@@ -4,12 +4,14 @@ import (
 	"cmp"
 	"errors"
 	"net"
-	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/base/wire"
+	"github.com/homestead-db/homestead/internal/core/founding"
 	"github.com/homestead-db/homestead/internal/node/config"
 	"github.com/homestead-db/homestead/internal/storage/folder"
 	"github.com/homestead-db/homestead/internal/storage/marks"
@@ -60,21 +62,26 @@ func claimFolder(dir string, c *topology.Cluster, self topology.Node) error {
 	return cmp.Or(folder.MakeParts(dir), found.Claim())
 }
 
-func TestAStartThatFailsLeavesAnOlderFolderAsItWas(t *testing.T) {
-	const older = "cluster c with 4 shards, node a\n"
-	dir, c := t.TempDir(), smallCluster()
+func TestTheWayBackClosesOnlyWithAStartThatCanSucceed(t *testing.T) {
 	taken, err := net.Listen("tcp", "127.0.0.1:0")
-	if err = errors.Join(err, os.WriteFile(filepath.Join(dir, folder.Identity), []byte(older), 0o600)); err != nil {
+	if err != nil {
 		t.Fatal(err)
 	}
-	n := &node{config: &config.Process{Cluster: c, Self: c.Nodes[0]}, self: c.Nodes[0]}
-	n.config.Dir, n.config.ClientListen = dir, taken.Addr().String()
-	err = n.openStore(t.Context())
-	left, _ := os.ReadDir(dir)
-	if identity, _ := os.ReadFile(filepath.Join(dir, folder.Identity)); err == nil || string(identity) != older || len(left) != 1 {
-		t.Errorf("after %v, the identity is %q, among %d files", err, identity, len(left))
-	}
-	if err := errors.Join(taken.Close(), n.marks.Close(), marks.Forget(dir)); err != nil {
-		t.Fatal(err)
+	defer func() { _ = taken.Close() }()
+	for format, complaint := range map[wire.Version]string{5: "restore-folders --in-place", 6: "listening"} {
+		c := smallCluster()
+		p := &config.Process{Cluster: c, Self: c.Nodes[0]}
+		p.Dir, p.ClientListen = t.TempDir(), taken.Addr().String()
+		n := &node{config: p, self: p.Self}
+		err := cmp.Or(leaveFolder(p, founding.Inherited, format), n.openStore(t.Context()))
+		if left, _ := folder.Check(p.Dir, c, p.Self); err == nil || !strings.Contains(err.Error(), complaint) || left.Format != format {
+			t.Errorf("after %v, a folder in format %d is %+v", err, format, left)
+		}
+		if format == 6 {
+			err = errors.Join(n.marks.Close(), marks.Forget(p.Dir), claimFolder(p.Dir, c, p.Self))
+			if left, _ := folder.Check(p.Dir, c, p.Self); err != nil || left.Format != wire.Floor {
+				t.Errorf("once claimed, it is %+v: %v", left, err)
+			}
+		}
 	}
 }

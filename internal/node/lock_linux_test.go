@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/homestead-db/homestead/internal/core/founding"
 	"github.com/homestead-db/homestead/internal/node/config"
 	"github.com/homestead-db/homestead/internal/storage/anchor"
 	"github.com/homestead-db/homestead/internal/storage/folder"
@@ -44,7 +45,9 @@ func TestAFolderThatAnEarlierReleaseIsUsingIsLeftAlone(t *testing.T) {
 		if err = errors.Join(err, unmade, unix.FcntlFlock(file.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_WRLCK})); err != nil {
 			t.Fatal(err)
 		}
-		err = tryToTake(t, dir)
+		p := &config.Process{Cluster: smallCluster(), Self: smallCluster().Nodes[0]}
+		p.Dir = dir
+		_, err = RestoreInPlace(t.Context(), []*config.Process{p}, 0, firstRestore, func(*config.Process, founding.ID) {})
 		if left, _ := os.ReadFile(identity); !errors.Is(err, anchor.ErrInUse) || string(left) != older {
 			t.Errorf("with %s locked, got %v, and the identity is %q", name, err, left)
 		}

@@ -17,6 +17,8 @@ import (
 	"github.com/homestead-db/homestead/internal/storage/folder"
 )
 
+var errNoFolder = errors.New("a gateway has no folder")
+
 // RestoreFolders fills some nodes' empty folders with the copies that a folder has under their names, and gives
 // them a new founding. They then have nothing to do with the cluster that was copied, nor with its tokens.
 // It changes nothing unless all of them can be restored.
@@ -48,23 +50,28 @@ func RestoreFolders(ctx context.Context, nodes []*config.Process, from string, i
 
 func checkRestore(p *config.Process, from string) (f folder.Folder, err error) {
 	if p.IsGateway() {
-		return f, errors.New("a gateway has no folder")
+		return f, errNoFolder
 	}
 	if f, err = folder.Check(from, p.Cluster, p.Self); err != nil {
 		return f, fmt.Errorf("its copy cannot be used: %w", err)
 	} else if !f.HasData {
 		return f, fmt.Errorf("%s is no copy of a node's folder; a node that the backup lacks needs only an empty folder", from)
 	}
+	return f, cmp.Or(checkAllListed(p, from), folder.CheckStopped(from), folder.CheckEmpty(p.Dir))
+}
+
+// checkAllListed makes sure that the cluster's description has every node that a folder knows to have data.
+func checkAllListed(p *config.Process, from string) error {
 	saved, err := os.ReadFile(filepath.Join(from, folder.Directory))
 	if err == nil {
 		var missing []string
 		if missing, err = directory.Unlisted(saved, p.Cluster); len(missing) > 0 {
-			return f, fmt.Errorf("the backup has data on %s, which the cluster's description lacks: list every node of the backup, and run `homestead init` again",
+			return fmt.Errorf("the backup has data on %s, which the cluster's description lacks: list every node of the backup, and run `homestead init` again",
 				strings.Join(missing, ", "))
 		}
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return f, fmt.Errorf("%w; delete %s, as the other nodes have it too", err, filepath.Join(from, folder.Directory))
+		return fmt.Errorf("%w; delete %s, as the other nodes have it too", err, filepath.Join(from, folder.Directory))
 	}
-	return f, cmp.Or(folder.CheckStopped(from), folder.CheckEmpty(p.Dir))
+	return nil
 }

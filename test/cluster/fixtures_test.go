@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -23,7 +24,12 @@ import (
 
 // This file writes the fixtures that formats_test.go opens. See the README beside them.
 
-var fixtureName = flag.String("fixture", "", "write testdata/folders/`name`*.zip; see the README there")
+var (
+	fixtureName     = flag.String("fixture", "", "write testdata/folders/`name`*.zip; see the README there")
+	fixtureFrom     = flag.String("fixture-from", "", "write only the fixture that goes on from this earlier `name`")
+	fixtureProgram  = flag.String("fixture-program", "", "the release's `program`, which goes on from it")
+	fixtureFinishes = flag.Bool("fixture-finishes", false, "and finishes the upgrade")
+)
 
 // A fixture is a small cluster whose folders are going to be kept.
 type fixture struct {
@@ -35,7 +41,7 @@ type fixture struct {
 }
 
 func beginFixture(t *testing.T, disks condition, regions ...string) *fixture {
-	if *fixtureName == "" {
+	if *fixtureName == "" || *fixtureFrom != "" {
 		t.Skip("runs only with -fixture")
 	}
 	load := &workload.Workload{Regions: regions}
@@ -155,6 +161,28 @@ func TestWriteFixtureOfALossOfPower(t *testing.T) {
 // Buyers write at home and abroad until the power goes, with checkpoints among their writes.
 func TestWriteFixtureUnderLoad(t *testing.T) {
 	f := beginFixture(t, volatile, usWest, usEast, euWest)
+	f.buyUntil(f.cutPower)
+	f.keep("-load")
+}
+
+// A release has taken over an earlier one's folders, and its processes are killed while buyers write.
+func TestWriteFixtureAfterAnUpgrade(t *testing.T) {
+	if *fixtureFrom == "" {
+		t.Skip("runs only with -fixture-from")
+	}
+	dir, f := unpack(t, filepath.Join(fixtureDir, *fixtureFrom+".zip")), new(fixture)
+	for name, content := range map[string]any{"layout.json": &f.layout, fixtureReceipts: &f.receipts, fixtureShoppers: &f.shoppers} {
+		readJSON(t, filepath.Join(dir, name), content)
+	}
+	f.world, f.layout.Nodes = startWith(t, dev.Options{Dir: dir, Binary: *fixtureProgram}), nil
+	if *fixtureFinishes {
+		f.eventually("the upgrade's end", func() error { return exec.Command(*fixtureProgram, "finish-upgrade", "--addr", f.addrIn(usWest)).Run() })
+	}
+	f.buyUntil(func() { f.fault("power-off", f.cluster.Regions...) })
+	f.keep("")
+}
+
+func (f *fixture) buyUntil(stop func()) {
 	var buying sync.WaitGroup
 	f.buyers = make([]buyer, 18)
 	for i := range f.buyers {
@@ -168,9 +196,8 @@ func TestWriteFixtureUnderLoad(t *testing.T) {
 	}
 	time.Sleep(time.Second)
 	f.checkpoint(usEast)
-	f.cutPower()
+	stop()
 	buying.Wait()
-	f.keep("-load")
 }
 
 // Each region has a replica that is partly rebuilt: a wiped one, a new one and one that lagged.

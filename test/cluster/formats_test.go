@@ -2,18 +2,23 @@ package cluster
 
 import (
 	"archive/zip"
+	"cmp"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/homestead-db/homestead/internal/core/directory"
-	"github.com/homestead-db/homestead/internal/core/founding"
 	"github.com/homestead-db/homestead/internal/lab/dev"
+	"github.com/homestead-db/homestead/internal/lab/dev/devtest"
 	"github.com/homestead-db/homestead/internal/lab/verify"
 )
 
@@ -123,14 +128,11 @@ func TestFoldersOfEarlierVersionsOpen(t *testing.T) {
 	for _, path := range paths {
 		t.Run(filepath.Base(path), func(t *testing.T) {
 			dir := unpack(t, path)
-			founded := foundingOf(t, dir)
 			release, amid, _ := strings.Cut(strings.TrimSuffix(filepath.Base(path), ".zip"), "-")
-			emptied := unlessMoved(release, map[string]string{"copy": euWest, "order": euWest, "rebuild": euWest}[amid]) // which had yet to recover
-			w := startWith(t, dev.Options{Dir: dir, Emptied: emptied})
+			w := openFixture(t, dir, release, amid, map[string]string{"copy": euWest, "order": euWest, "rebuild": euWest}[amid]) // which had yet to recover
 			w.expectFoldersUsed(release, amid)
-			w.expectFounding(founded, release, emptied)
 			switch amid {
-			case "load":
+			case "load", "format5", "format6", "upgraded":
 				w.expectPurchasesKept(filepath.Join(dir, fixtureBuyers))
 			case "rebuild":
 				w.expectAll(usWest, "strong", strings.Repeat("x", bulkBytes), bulkKeys()...)
@@ -140,7 +142,7 @@ func TestFoldersOfEarlierVersionsOpen(t *testing.T) {
 			}
 			w.expectFixtureData()
 			if release >= "v0.2.0" {
-				w.expectReceiptsHonoured(filepath.Join(dir, fixtureReceipts), release)
+				w.expectReceiptsHonoured(filepath.Join(dir, fixtureReceipts))
 			}
 		})
 	}
@@ -163,11 +165,9 @@ func TestFoldersOfEarlierVersionsOpenBesideEmptyOnes(t *testing.T) {
 					}
 				}
 			}
-			founded := foundingOf(t, dir)
-			w := startWith(t, dev.Options{Dir: dir, Emptied: unlessMoved(release, usWest)})
-			w.expectFounding(founded, release, usWest)
+			w := openFixture(t, dir, release, "", usWest)
 			w.expectFixtureData()
-			w.expectReceiptsHonoured(filepath.Join(dir, fixtureReceipts), release)
+			w.expectReceiptsHonoured(filepath.Join(dir, fixtureReceipts))
 		})
 	}
 }
@@ -184,44 +184,81 @@ func unpack(t *testing.T, path string) (dir string) {
 	return dir
 }
 
-// foundingOf returns the id that a fixture's folders have, or else the one that they inherit.
-func foundingOf(t *testing.T, dir string) string {
-	paths, err := filepath.Glob(filepath.Join(dir, "data", "*", "founding"))
-	if err == nil && len(paths) == 0 {
-		return founding.Inherited.String()
+func readJSON(tb testing.TB, path string, into any) {
+	text, err := os.ReadFile(path)
+	if err = cmp.Or(err, json.Unmarshal(text, into)); err != nil {
+		tb.Fatal(err)
 	}
-	saved, unread := os.ReadFile(paths[0])
-	if err = errors.Join(err, unread); err != nil {
+}
+
+// openFixture starts a cluster on some unpacked folders. From format 6 on, they know that they have been moved,
+// and so need an order, which a dev cluster gives. Older ones are restored, and then only a region without data needs one.
+func openFixture(t *testing.T, dir, release, amid, emptied string) world {
+	var w world
+	var id string
+	moved := release >= "v0.7.0" && amid != "format5"
+	if moved {
+		id = foundingOf(t, dir)
+		w = startWith(t, dev.Options{Dir: dir})
+	} else {
+		w, id = startRestored(t, dev.Options{Dir: dir, Emptied: emptied})
+	}
+	for _, n := range w.cluster.Nodes {
+		if saved, err := os.ReadFile(filepath.Join(n.Dir, "founding")); !strings.Contains(string(saved), id) {
+			w.Errorf("the founding of %s is %q, %v", n.Name, saved, err)
+		}
+		log := w.logOf(n.Name)
+		if moved || n.Region == emptied {
+			log = strings.ReplaceAll(log, "an operator has declared a node's former folders lost", "")
+		}
+		if strings.Contains(log, "an operator has declared") {
+			w.Errorf("%s was given an order", n.Name)
+		}
+	}
+	return w
+}
+
+func foundingOf(t *testing.T, dir string) string {
+	saved, err := os.ReadFile(filepath.Join(dir, "data", "us-east-1", "founding"))
+	if err != nil {
 		t.Fatal(err)
 	}
 	id, _, _ := strings.Cut(string(saved), ",")
 	return id
 }
 
-// notesItsPlace reports whether a release's folders know that unpacking has moved them. As after any move of
-// all regions, they then need an order, which ends older sessions.
-func notesItsPlace(release string) bool { return release >= "v0.7.0" }
-
-// unlessMoved returns a region that has no data, if it is the only one to need an order.
-func unlessMoved(release, emptied string) string {
-	if notesItsPlace(release) {
-		return ""
+// startRestored sees the nodes refuse their folders, runs the command that they name, and starts them. It returns the new founding too.
+func startRestored(t *testing.T, o dev.Options) (w world, id string) {
+	takeRoom(t)
+	devtest.TakeTurn(t)
+	o.Binary = cmp.Or(o.Binary, devtest.Binary(t))
+	cluster, err := dev.Start(t.Context(), o) // which writes the nodes' files
+	if err == nil {
+		t.Fatal("the folders opened as they were", cluster.Stop())
+	} else if !strings.Contains(err.Error(), "`homestead restore-folders --in-place CONFIG`") {
+		t.Fatal(err)
 	}
-	return emptied
+	id = restoreInPlace(t, configsIn(o.Dir)...)
+	return open(t, devtest.Start(t, o).ManifestPath()), id
 }
 
-// expectFounding shows that no other order was needed, except in a region that has no data. A dev cluster gives one if it is asked to.
-func (w world) expectFounding(id, release, emptied string) {
-	for _, n := range w.cluster.Nodes {
-		if saved, err := os.ReadFile(filepath.Join(n.Dir, "founding")); !strings.Contains(string(saved), id) {
-			w.Errorf("the founding of %s is %q, %v", n.Name, saved, err)
-		}
-		log := w.logOf(n.Name)
-		if notesItsPlace(release) || n.Region == emptied {
-			log = strings.ReplaceAll(log, "an operator has declared a node's former folders lost", "")
-		}
-		if strings.Contains(log, "an operator has declared") {
-			w.Errorf("%s was given an order", n.Name)
+func configsIn(dir string) []string {
+	configs, _ := filepath.Glob(filepath.Join(dir, "config", "*.toml")) // without any, the command fails
+	return configs
+}
+
+// restoreInPlace kills the command later and later, until a run ends by itself. It returns the founding.
+func restoreInPlace(t *testing.T, args ...string) (id string) {
+	program := devtest.Binary(t)
+	for life := 5 * time.Millisecond; ; life += life / 8 {
+		ctx, cancel := context.WithTimeout(t.Context(), life)
+		run := exec.CommandContext(ctx, program, append([]string{"restore-folders", "--in-place"}, args...)...)
+		output, err := run.CombinedOutput()
+		cancel()
+		if printed := regexp.MustCompile(`with the founding (\w+)`).FindSubmatch(output); err == nil && printed != nil {
+			return string(printed[1])
+		} else if err == nil || run.ProcessState.ExitCode() > 0 || life > patience {
+			t.Fatalf("%v: %s", err, output)
 		}
 	}
 }
@@ -239,19 +276,22 @@ var interruptions = map[string]string{
 	"v0.6.0-copy":    "a copy of the data",
 	"v0.7.0-copy":    "a copy of the data",
 	"v0.7.0-merge":   "a copy of the data",
+	"v0.8.0-copy":    "a copy of the data",
+	"v0.8.0-merge":   "a copy of the data",
 	"v0.2.0-rebuild": "rebuilding",
 	"v0.3.0-rebuild": "rebuilding",
 	"v0.4.0-rebuild": "rebuilding",
 	"v0.5.0-rebuild": "rebuilding",
 	"v0.6.0-rebuild": "rebuilding",
 	"v0.7.0-rebuild": "rebuilding",
+	"v0.8.0-rebuild": "rebuilding",
 }
 
 func (w world) expectFoldersUsed(release, amid string) {
 	var all strings.Builder
 	for _, n := range w.cluster.Nodes {
 		log := w.logOf(n.Name)
-		if all.WriteString(log); (amid == "" || amid == "load") && (strings.Contains(log, "damaged") || strings.Contains(log, "a copy of the data")) {
+		if all.WriteString(log); !slices.Contains([]string{"copy", "merge", "order", "rebuild"}, amid) && (strings.Contains(log, "damaged") || strings.Contains(log, "a copy of the data")) {
 			w.Errorf("%s could not use its folder:\n%s", n.Name, log)
 		}
 	}
@@ -262,10 +302,8 @@ func (w world) expectFoldersUsed(release, amid string) {
 
 func (w world) expectPurchasesKept(path string) {
 	var buyers []buyer
-	text, err := os.ReadFile(path)
-	w.must(err)
-	if w.must(json.Unmarshal(text, &buyers)); !slices.ContainsFunc(buyers, func(b buyer) bool { return b.Confirmed > 0 }) {
-		w.Fatalf("the buyers are %s", text)
+	if readJSON(w, path, &buyers); !slices.ContainsFunc(buyers, func(b buyer) bool { return b.Confirmed > 0 }) {
+		w.Fatalf("the buyers are %v", buyers)
 	}
 	for i, b := range buyers {
 		at := w.cluster.Regions[i%len(w.cluster.Regions)]
@@ -287,9 +325,7 @@ func (w world) expectPurchasesKept(path string) {
 
 func (w world) expectOrdersKept(path string) {
 	var shoppers []string
-	text, err := os.ReadFile(path)
-	w.must(err)
-	w.must(json.Unmarshal(text, &shoppers))
+	readJSON(w, path, &shoppers)
 	for i, tag := range shoppers {
 		at, keys := w.cluster.Regions[i%len(w.cluster.Regions)], ordersOf(tag)
 		var orders, repeats replies
@@ -334,14 +370,13 @@ func (w world) answer(at string, args ...any) (got any) {
 	return got
 }
 
-func (w world) expectReceiptsHonoured(path, release string) {
+func (w world) expectReceiptsHonoured(path string) {
 	var receipts []receipt
-	text, err := os.ReadFile(path)
-	w.must(err)
-	if w.must(json.Unmarshal(text, &receipts)); len(receipts) != len(fixtureTags) {
-		w.Fatalf("the receipts are %s", text)
+	if readJSON(w, path, &receipts); len(receipts) != len(fixtureTags) {
+		w.Fatalf("the receipts are %v", receipts)
 	}
 	for _, r := range receipts {
+		w.expectBadToken(r.Token, "balance"+r.Tag) // as both a restore and an order end older sessions
 		for _, region := range w.cluster.Regions {
 			expect := func(want string, args ...any) {
 				if got := w.answer(region, args...); !strings.HasSuffix(fmt.Sprint(got), want) {
@@ -349,12 +384,7 @@ func (w world) expectReceiptsHonoured(path, release string) {
 				}
 			}
 			expect(" [OK 70]]", charge(r.Tag)...) // run again, it would be aborted
-			if notesItsPlace(release) {
-				w.expectBadToken(r.Token, "balance"+r.Tag)
-				expect("70", "GET", "balance"+r.Tag)
-			} else {
-				expect(" [70]]", "HS.DO", r.Tag, "SESSION", r.Token, "RUN", 2, "GET", "balance"+r.Tag)
-			}
+			expect("70", "GET", "balance"+r.Tag)
 			expect("0", "EXISTS", "overdue"+r.Tag)
 		}
 	}

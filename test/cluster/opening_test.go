@@ -27,12 +27,13 @@ func TestANodeAnswersWhileItConverts(t *testing.T) {
 	if o.Binary, err = os.Executable(); errors.Join(err, os.CopyFS(o.Dir, archive)) != nil {
 		t.Fatal("cannot unpack the fixture")
 	}
-	w := startWith(t, o)
+	w, id := startRestored(t, o)
 	node, volume := w.cluster.NodesOf(usEast)[0], filepath.Join(t.TempDir(), "volume")
 	store := filepath.Join(node.Dir, "store")
 	w.fault("wipe", node.Name)
 	older, err := fs.Sub(archive, "data/"+node.Name)
 	w.must(errors.Join(err, os.CopyFS(node.Dir, older), os.Rename(store, volume), os.Symlink(volume, store)))
+	restoreInPlace(t, "--founding", id, node.Config)
 	w.setDisk(node.Name, frozen.in(aTable))
 	w.fault("start", node.Name)
 

@@ -1,6 +1,8 @@
 package cluster
 
 import (
+	"cmp"
+	"errors"
 	"flag"
 	"fmt"
 	"hash/crc32"
@@ -16,7 +18,13 @@ import (
 	"github.com/homestead-db/homestead/internal/storage/bucket/buckettest"
 )
 
-var backupWriterFlag = flag.String("backup-writer", "", "write testdata/backups/v0.7.0 again, with this `program`")
+const releasedBackups = "testdata/backups"
+
+var (
+	backupName    = flag.String("backup", "", "write testdata/backups/`name`")
+	backupWriter  = flag.String("backup-writer", "", "the release's `program`, which writes it")
+	backupFounder = flag.String("backup-founder", "", "an earlier release's `program`, which writes its first half, and whose format it keeps")
+)
 
 func twoNearRegions() *workload.Workload {
 	return &workload.Workload{Regions: []string{usWest, usEast}, RTTMillis: [][]float64{{0, 10}, {10, 0}}}
@@ -69,11 +77,19 @@ func (w world) describeStock() (text string) {
 	return text
 }
 
-func writeReleasedBackup(t *testing.T, dir string) {
-	w := startWith(t, dev.Options{Shards: 2, Workload: twoNearRegions(), Binary: *backupWriterFlag})
+func TestWriteBackup(t *testing.T) {
+	if *backupName == "" {
+		t.Skip("runs only with -backup")
+	}
+	dir, err := filepath.Abs(filepath.Join(releasedBackups, *backupName))
+	installed := filepath.Join(t.TempDir(), "homestead")
+	if err = errors.Join(err, os.Symlink(cmp.Or(*backupFounder, *backupWriter), installed)); err != nil {
+		t.Fatal(err)
+	}
+	w := startWith(t, dev.Options{Shards: 2, Workload: twoNearRegions(), Binary: installed})
 	save := func(name, text string) { w.must(os.WriteFile(filepath.Join(dir, name), []byte(text), 0o644)) }
 	create := func() {
-		w.must(exec.Command(*backupWriterFlag, "backup", "create", "--to", buckettest.FolderAt(t, dir+"/bucket"), "--key-file", dir+"/key", "--addr", w.addrIn(usWest)).Run())
+		w.must(exec.Command(installed, "backup", "create", "--to", buckettest.FolderAt(t, dir+"/bucket"), "--key-file", dir+"/key", "--addr", w.addrIn(usWest)).Run())
 	}
 	w.must(os.RemoveAll(dir))
 	w.must(os.MkdirAll(dir, 0o755))
@@ -85,6 +101,12 @@ func writeReleasedBackup(t *testing.T, dir string) {
 	w.surely(usWest, "HS.MOVE", "{small}", usEast, "PIN")
 	create()
 	save("before-erasure", time.Now().UTC().Format(time.RFC3339Nano))
+	if *backupFounder != "" {
+		w.must(errors.Join(os.Remove(installed), os.Symlink(*backupWriter, installed)))
+		w.fault("kill", w.cluster.Regions...)
+		w.fault("start", w.cluster.Regions...)
+		w.awaitReady()
+	}
 	w.stockEveryType(2)
 	w.surely(usWest, "HS.MOVE", "{large}", usWest, "PIN")
 	w.surely(usWest, "HS.MOVE", "{us-west/moved}", usEast)
@@ -93,12 +115,19 @@ func writeReleasedBackup(t *testing.T, dir string) {
 	save("contents", w.describeStock())
 }
 
-func TestABackupOfTheLastReleaseVerifiesAndRestoresWhole(t *testing.T) {
-	dir, _ := filepath.Abs("testdata/backups/v0.7.0")
-	if *backupWriterFlag != "" {
-		writeReleasedBackup(t, dir)
-		return
+func TestEveryReleasesBackupVerifiesAndRestoresWhole(t *testing.T) {
+	t.Parallel()
+	all, _ := filepath.Abs(releasedBackups)
+	dirs, err := filepath.Glob(filepath.Join(all, "v*"))
+	if len(dirs) == 0 {
+		t.Fatal("there are no backups:", err)
 	}
+	for _, dir := range dirs {
+		t.Run(filepath.Base(dir), func(t *testing.T) { restoreReleasedBackup(t, dir) })
+	}
+}
+
+func restoreReleasedBackup(t *testing.T, dir string) {
 	w := startWith(t, dev.Options{Shards: 3, Workload: twoNearRegions()})
 	saved := func(name string) string {
 		text, err := os.ReadFile(filepath.Join(dir, name))
@@ -109,7 +138,7 @@ func TestABackupOfTheLastReleaseVerifiesAndRestoresWhole(t *testing.T) {
 		return append(words, "--from", "file://"+dir+"/bucket", "--key-file", dir+"/key")
 	}
 	w.expectTool(true, "is sound", from("backup", "verify")...)
-	w.expectTool(false, "has been erased", from("restore", "--addr", w.addrIn(usWest), "--other-cluster", "--partition", "us-east/eve", "--at", saved("before-erasure"))...)
+	w.expectTool(false, "has been erased", from("restore", "--addr", w.addrIn(usWest), "--other-cluster", "--break-sends", "--partition", "us-east/eve", "--at", saved("before-erasure"))...)
 	w.expectTool(true, "Restored 20 keys of 4 partitions", from("restore", "--addr", w.addrIn(usWest))...)
 	w.awaitText(saved("contents"), w.describeStock)
 }

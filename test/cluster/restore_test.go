@@ -119,7 +119,7 @@ func TestFoldersOfAnEarlierVersionAreRestored(t *testing.T) {
 	for _, release := range []string{"v0.2.0", "v0.6.0"} {
 		t.Run(release, func(t *testing.T) {
 			fixture := filepath.Join(fixtureDir, release+".zip")
-			w := startWith(t, dev.Options{Dir: unpack(t, fixture)})
+			w, _ := startRestored(t, dev.Options{Dir: unpack(t, fixture)})
 			w.restartOn(func() { w.restoreFolders(filepath.Join(unpack(t, fixture), "data")) })
 			w.awaitReady()
 			w.expectFixtureData()
@@ -158,7 +158,7 @@ func TestWrongDataOfAnEarlierVersionIsNoticedAtTheUpgrade(t *testing.T) {
 	for _, folder := range folders {
 		world{TB: t}.plant(dev.ManifestNode{Dir: folder}, map[string]string{key: "older"})
 	}
-	w := startWith(t, dev.Options{Dir: dir})
+	w, _ := startRestored(t, dev.Options{Dir: dir})
 	w.expectEverywhere("plain", key)
 	w.awaitLog(euWest+"-1", "it has been set aside")
 }

@@ -78,13 +78,15 @@ func TestAVolumeThatIsMountedLateIsLeftAlone(t *testing.T) {
 
 func TestLogsThatAreMissingAtAnUpgradeAreAwaited(t *testing.T) {
 	fixture := filepath.Join(fixtureDir, "v0.5.0.zip")
-	w, older := startWith(t, dev.Options{Dir: unpack(t, fixture)}), filepath.Join(unpack(t, fixture), "data")
+	dir, older := unpack(t, fixture), filepath.Join(unpack(t, fixture), "data")
+	w, _ := startRestored(t, dev.Options{Dir: dir})
 	w.fault("kill", w.cluster.Regions...)
 	for _, n := range w.cluster.Nodes {
 		cache := filepath.Join(filepath.Dir(n.Config), "homestead") // which shows that the upgrade has run before
 		w.must(errors.Join(os.RemoveAll(n.Dir), marks.Forget(n.Dir), os.RemoveAll(cache), os.Rename(filepath.Join(older, n.Name), n.Dir)))
 		w.must(os.Rename(filepath.Join(n.Dir, "log"), n.Dir+".log"))
 	}
+	restoreInPlace(t, configsIn(dir)...)
 	w.fault("start", w.cluster.Regions...)
 	w.awaitPage("us-west-2", "/readyz", "`homestead declare-lost")
 	if reply := w.do("us-west-2", "GET", "counter"+fixtureTags[1]); !hasCode(reply.Err(), "TRYAGAIN") {

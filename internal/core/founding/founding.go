@@ -43,6 +43,9 @@ func NewID(random uint64, format wire.Version) ID {
 // NewRestoredID returns an ID for a cluster that begins with copies of another's folders.
 func NewRestoredID(random uint64) ID { return NewID(random, wire.Newest) | restored }
 
+// IsRestored reports whether this release's NewRestoredID could have returned the ID.
+func (id ID) IsRestored() bool { return id == NewRestoredID(uint64(id)) }
+
 const lastUnnamedFormat wire.Version = 5
 
 // Format returns the version that the cluster began in, or 5 if that was any up to 5.

@@ -116,30 +116,6 @@ func TestFoldersThatWereGivenUpServeNothingIfAllReturn(t *testing.T) {
 	})
 }
 
-// The files were copied under v0.6.0, and put aside. Two regions start on them on other machines.
-func TestStaleCopiesFromBeforeAnUpgradeDoNotCountWhileItIsUnfinished(t *testing.T) {
-	t.Parallel()
-	w := newWorld(newRandom(0), referenceLayout(), flaggedTrace())
-	w.outdated = 5
-	for _, p := range w.nodes() {
-		p.unplaced, p.folder.imprint = true, 1
-	}
-	w.playBug(t, "clone-from-before-an-upgrade", "old data was served", func(w *world) {
-		m, user, moved := w.unattendedMounts(), w.homed(usWest, "user"), slices.Concat(w.nodesIn(usWest), w.nodesIn(usEast))
-		m.apart = true
-		m.clone(moved...)
-		for _, p := range moved {
-			m.other[p].imprint = 3
-		}
-		w.runRelease(false, w.nodes()...)
-		m.settle()
-		_, restart := w.writeWithout((*world).reboot, user)
-		w.receipts = nil
-		all(m.swap(moved...), restart)()
-		w.expectNoFewer(user)
-	})
-}
-
 func TestACopyThatCannotPrevailIsServed(t *testing.T) {
 	t.Parallel()
 	playBug(t, "copy-loaded-in-doubt", threeCrampedRegions(), "the shard still waits", func(w *world) {

@@ -124,25 +124,6 @@ func TestAnOrderThatGivesUpDataEndsEveryOlderSession(t *testing.T) {
 	}
 }
 
-func TestAnOrderInFormat5EndsEveryOlderSession(t *testing.T) {
-	t.Parallel()
-	w := newWorld(newRandom(0), referenceLayout(), flaggedTrace())
-	w.outdated = 5
-	w.playBug(t, "tokens-passed-an-order-in-format-5", "an older session was answered", func(w *world) {
-		read := &request{Op: history.Op{Kind: history.Read, Level: history.Session, Partition: w.homed(usWest, "user")}, token: w.datedToken()}
-		w.unattended = true
-		w.wipe(slices.Concat(w.nodesIn(usWest), w.nodesIn(usEast))...)()
-		w.run(8 * second)
-		w.insist(usWest, call.DeclareLost, usWest)
-		w.insist(usEast, call.DeclareLost, usEast)
-		w.await(recoveryTime, w.unsettled)
-		w.finishUpgrade()
-		w.until("the upgrade's end", func() bool { return w.coverage["the format has risen"] > 0 })
-		w.run(3 * second)
-		w.expect(w.wait(w.send(w.gateway(usWest), read)).Outcome != history.OK, "an older session was answered")
-	})
-}
-
 // expectTokens tries every kind of call in every region.
 func (w *world) expectTokens(user string, good []lane.Cursor, bad ...[]lane.Cursor) {
 	for region := range topology.Region(w.regions) {

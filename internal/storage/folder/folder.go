@@ -29,8 +29,8 @@ const (
 	Holders   = "holders" // which instance has each name in the region
 )
 
-// formatLine ends a folder's identity. Earlier releases refuse one that has it, and quote it. A start writes
-// that of wire.Oldest, so an earlier release can be put back until the cluster's format has risen.
+// formatLine ends a folder's identity. A release refuses one that names a later format than it reads, and quotes it.
+// A start writes at least wire.Floor's, so the last release can be put back until the cluster's format has risen.
 func formatLine(format wire.Version) string {
 	return fmt.Sprintf("format %d, for releases after v0.%[1]d.0: run one of those, and do not empty this folder\n", format)
 }
@@ -39,13 +39,15 @@ func formatLine(format wire.Version) string {
 type Folder struct {
 	Dir      string
 	identity string
-	Claimed  bool         // so that no release before v0.6.0 can use it
-	Format   wire.Version // that its identity names, if it is claimed
+	claimed  bool         // by v0.6.0 or later, and so labelled
+	Format   wire.Version // that its identity names, or zero. Any up to 4 is taken for that.
 	id       folderID     // zero if it has yet to get one
 	Founding founding.ID
 	HasData  bool
 	alone    string // what had data, if some part of an earlier release's had none
 
+	// Restoring is the founding that RestoreInPlace was giving it, if that did not finish.
+	Restoring founding.ID
 	// IdentityDamage says what is wrong with that file, if it is damaged. Check has then gone by the labels.
 	IdentityDamage string
 }
@@ -70,13 +72,16 @@ func Check(dir string, c *topology.Cluster, self topology.Node) (f Folder, err e
 	}
 	for format := wire.Oldest; format <= wire.Newest; format++ {
 		if string(data) == identity+formatLine(format) {
-			f.Claimed, f.Format = true, format
+			f.claimed, f.Format = true, format
 		}
 	}
+	f.Restoring = f.restoringIn(string(data))
 	switch found := string(data); {
-	case f.Claimed || found == "" || found == identity+formatLine(4):
+	case f.claimed || found == "" || f.Restoring != 0:
+	case found == identity+formatLine(4):
+		f.Format = 4
 	case found == first || found == identity || found == identity+formatLine(3):
-		f.Founding = founding.Inherited // only the old identity shows that it has one
+		f.Format, f.Founding = 4, founding.Inherited // only the old identity shows that it has one
 	case f.hasDamagedIdentity(found):
 		f.IdentityDamage = fmt.Sprintf("it reads %.256q", found)
 		return f, f.checkParts(false)
@@ -85,10 +90,13 @@ func Check(dir string, c *topology.Cluster, self topology.Node) (f Folder, err e
 	default:
 		return f, fmt.Errorf("%s holds the data of %q, not of %q: mend the cluster's file, use another folder, or empty this one", dir, withoutFormat(found), identity)
 	}
-	return f, f.checkParts(len(data) > 0 && !f.Claimed)
+	return f, f.checkParts(len(data) > 0 && !f.claimed)
 }
 
-// Claim writes whatever the folder lacks of its founding, its labels and its identity.
+// ShutsOutEarlier reports whether Claim takes the folder from some release that could still use it.
+func (f *Folder) ShutsOutEarlier() bool { return f.Format < wire.Floor }
+
+// Claim writes whatever the folder lacks of its founding, its labels and its identity. It must precede all other writes.
 func (f *Folder) Claim() error {
 	if saved, _ := ReadFounding(f.Dir); saved.ID != f.Founding {
 		if err := saveFounding(f.Dir, founding.Record{ID: f.Founding}); err != nil {
@@ -96,10 +104,10 @@ func (f *Folder) Claim() error {
 		}
 	}
 	f.id = cmp.Or(f.id, newFolderID())
-	if err := f.label(f.Founding); err != nil || f.Claimed {
+	if err := f.label(f.Founding); err != nil || !f.ShutsOutEarlier() {
 		return err
 	}
-	return atomicfile.WriteDurably(filepath.Join(f.Dir, Identity), []byte(f.identity+formatLine(wire.Oldest)), 0o600)
+	return f.SaveFormat(wire.Floor)
 }
 
 func withoutFormat(identity string) string {
@@ -108,6 +116,12 @@ func withoutFormat(identity string) string {
 	}
 	return identity
 }
+
+// Every change to a file goes through one of these, at which tests stop the process.
+var (
+	writeFile  = func(path, text string) error { return atomicfile.WriteDurably(path, []byte(text), 0o600) }
+	removeFile = os.Remove
+)
 
 // makeFolder is os.MkdirAll, made to outlast a loss of power.
 func makeFolder(dir string) error {
@@ -128,7 +142,7 @@ func (f *Folder) LogAwaited() bool { return f.alone == Store }
 
 // SaveFormat has the releases that cannot read a format refuse the folder at their start.
 func (f *Folder) SaveFormat(format wire.Version) error {
-	return atomicfile.WriteDurably(filepath.Join(f.Dir, Identity), []byte(f.identity+formatLine(format)), 0o600)
+	return writeFile(filepath.Join(f.Dir, Identity), f.identity+formatLine(format))
 }
 
 // MakeParts creates whatever is missing of a folder, its store and its log.

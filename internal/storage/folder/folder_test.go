@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/base/wire"
 )
 
 func smallCluster() *topology.Cluster {
@@ -52,7 +53,7 @@ func TestALaterReleasesFolderIsRefusedButNotBlamed(t *testing.T) {
 		t.Fatal(err)
 	}
 	identity, err := os.ReadFile(path)
-	if err = errors.Join(err, os.WriteFile(path, bytes.Replace(identity, []byte(formatLine(5)), []byte("format 9\n"), 1), 0o600)); err != nil {
+	if err = errors.Join(err, os.WriteFile(path, bytes.Replace(identity, []byte(formatLine(wire.Floor)), []byte(formatLine(wire.Newest+1)), 1), 0o600)); err != nil {
 		t.Fatal(err)
 	}
 	if err := claimFolder(dir, c, c.Nodes[0]); err == nil || !strings.HasSuffix(err.Error(), "run the release that wrote it") {

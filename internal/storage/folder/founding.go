@@ -9,7 +9,6 @@ import (
 	"path/filepath"
 
 	"github.com/homestead-db/homestead/internal/core/founding"
-	"github.com/homestead-db/homestead/internal/sys/atomicfile"
 )
 
 const foundingLayout = "founding %016x, unfinished %t\n"
@@ -20,7 +19,7 @@ func encodeFounding(r founding.Record) string {
 }
 
 func saveFounding(dir string, r founding.Record) error {
-	return atomicfile.WriteDurably(filepath.Join(dir, foundingFile), []byte(encodeFounding(r)), 0o600)
+	return writeFile(filepath.Join(dir, foundingFile), encodeFounding(r))
 }
 
 // ReadFounding returns the zero record for a folder that has none.

@@ -14,7 +14,6 @@ import (
 
 	"github.com/homestead-db/homestead/internal/core/founding"
 	"github.com/homestead-db/homestead/internal/storage/wal"
-	"github.com/homestead-db/homestead/internal/sys/atomicfile"
 	"github.com/homestead-db/homestead/internal/sys/directio"
 )
 
@@ -139,7 +138,7 @@ func (f *Folder) checkParts(older bool) error {
 		return nil
 	case store.awaits(log) || log.awaits(store):
 		return nil
-	case (older || !f.Claimed) && len(inStore)+len(inLog) == 0 && !lacksStore(store, log):
+	case (older || !f.claimed) && len(inStore)+len(inLog) == 0 && !lacksStore(store, log):
 		if log.empty() {
 			f.alone = Store
 		} else if store.empty() {
@@ -174,7 +173,7 @@ func (f *Folder) readLabels(p part) error {
 			return err
 		case identity != "" && identity != f.identity:
 			return mismatchf("its own %s, as %s holds the data of %q", filepath.Base(p.path), p.path, identity)
-		case of != 0 && f.Founding != 0 && of != f.Founding:
+		case of != 0 && f.Founding != 0 && of != f.Founding && f.Restoring == 0:
 			return mismatchf("its own %s, as %s holds data of the founding %v, and the rest is of %v", filepath.Base(p.path), p.path, of, f.Founding)
 		}
 		f.Founding = cmp.Or(f.Founding, of)
@@ -193,7 +192,7 @@ func (f *Folder) label(of founding.ID) error {
 		if has(path) {
 			return nil
 		}
-		return atomicfile.WriteDurably(path, []byte(text), 0o600)
+		return writeFile(path, text)
 	}
 	inStore, inLog := filepath.Join(f.Dir, Store, name), filepath.Join(f.Dir, Log, name)
 	steps := []string{inStore + pendingSuffix, inLog, inStore}
@@ -215,7 +214,7 @@ func (f *Folder) removeOtherLabels(name string) error {
 	p, err := readPart(f.Dir, name)
 	for _, label := range p.labels {
 		if strings.TrimSuffix(label, aloneSuffix) != f.id.label() {
-			err = errors.Join(err, os.Remove(filepath.Join(p.path, label)))
+			err = errors.Join(err, removeFile(filepath.Join(p.path, label)))
 		}
 	}
 	return err

@@ -30,7 +30,13 @@ func CheckStopped(dir string) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(held.Lock(), anchor.CheckUnused(filepath.Join(dir, Store)), held.Close())
+	return errors.Join(lockOut(held, dir), held.Close())
+}
+
+// lockOut also finds the releases that locked only their store.
+func lockOut(held *anchor.Anchor, dir string) error {
+	store := filepath.Join(dir, Store)
+	return cmp.Or(held.Lock(), anchor.CheckUnused(store), anchor.CheckUnused(store+".old"))
 }
 
 // CheckEmpty fails unless a folder is, or does not exist. It allows for a store and a log that are volumes of their own.
@@ -62,7 +68,7 @@ func (f *Folder) Restore(ctx context.Context, dir string, id founding.ID) error 
 	if err := cmp.Or(held.Lock(), CheckEmpty(dir)); err != nil { // as a node may have started meanwhile
 		return err
 	}
-	if err := atomicfile.WriteDurably(filepath.Join(dir, Identity), []byte(unfinishedRestore), 0o600); err != nil {
+	if err := writeFile(filepath.Join(dir, Identity), unfinishedRestore); err != nil {
 		return err
 	}
 	for _, name := range restoredParts {
@@ -74,11 +80,16 @@ func (f *Folder) Restore(ctx context.Context, dir string, id founding.ID) error 
 			return err
 		}
 	}
-	restored := Folder{Dir: dir, identity: f.identity, Founding: id, alone: f.alone, Claimed: true}
-	if err := restored.Claim(); err != nil {
+	return Folder{Dir: dir, identity: f.identity, alone: f.alone}.finishRestore(id)
+}
+
+// finishRestore writes the identity last, as no node starts on the one that it replaces.
+func (f Folder) finishRestore(id founding.ID) error {
+	f.Founding, f.Format = id, wire.Newest
+	if err := f.Claim(); err != nil {
 		return err
 	}
-	return restored.SaveFormat(wire.Newest) // which replaces unfinishedRestore
+	return f.SaveFormat(wire.Newest)
 }
 
 // copyDurably follows links, and leaves out labels, and what a file system keeps for itself.

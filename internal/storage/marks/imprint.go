@@ -29,13 +29,14 @@ func (t *Table) Imprint() provenance.Imprint {
 	return provenance.NewImprint(t.imprint, t.founding, t.place)
 }
 
-// Locate says where a folder last served. One that an earlier release served from is judged by what that noted.
+// Locate says where a folder last served. If it has noted no place, it is from before format 6, or else is new.
+// Under the founding of that time it may be any stale copy, and under a later one an operator has restored it.
 func (t *Table) Locate(noted provenance.Imprint) provenance.Origin {
-	placed := noted.Placed()
+	placed, of := noted.Placed(), founding.ID(t.founding)
 	switch {
-	case noted == provenance.Imprint{}:
-		return provenance.Here
-	case placed && noted.Founding != t.founding, !placed && (noted.Files != t.imprint || founding.ID(t.founding).Format() >= 6):
+	case !placed && of.Format() < provenance.PlacesSince:
+		return provenance.Elsewhere
+	case !placed && of.OldestData() < provenance.PlacesSince, noted != provenance.Imprint{} && (!placed || noted.Founding != t.founding):
 		return provenance.Copy
 	case placed && noted != t.Imprint():
 		return provenance.Elsewhere

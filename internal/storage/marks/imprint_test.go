@@ -33,18 +33,17 @@ func TestAFolderCountsOnlyWhereItLastServed(t *testing.T) {
 	}
 	noted := open(first).Imprint()
 	own, _ := readStamp(first.folder)
-	released := provenance.Imprint{Files: first.files, Founding: 0xabcdef, Place: 2} // as v0.6.0 left it, with its count of visits
 	for name, c := range map[string]struct {
-		change        func(*start)
-		want, upgrade provenance.Origin
+		change func(*start)
+		want   provenance.Origin
 	}{
-		"after a reboot":                     {func(s *start) { s.instance++ }, provenance.Here, provenance.Here},
-		"in a new container on one boot":     {func(s *start) { s.cache = t.TempDir() }, provenance.Here, provenance.Here},
-		"on another machine":                 {func(s *start) { s.cache, s.instance = t.TempDir(), 9 }, provenance.Elsewhere, provenance.Here},
-		"after a reboot, without its roster": {func(s *start) { s.cache, s.instance = os.DevNull, 9 }, provenance.Elsewhere, provenance.Here},
-		"under another path":                 {func(s *start) { s.folder = filepath.Join(s.folder, "other") }, provenance.Elsewhere, provenance.Here},
-		"as a copy":                          {func(s *start) { s.files += 2 }, provenance.Elsewhere, provenance.Copy},
-		"restored":                           {func(s *start) { s.files, s.founding = 5, founding.NewID(2<<20, 6) }, provenance.Copy, provenance.Copy},
+		"after a reboot":                     {func(s *start) { s.instance++ }, provenance.Here},
+		"in a new container on one boot":     {func(s *start) { s.cache = t.TempDir() }, provenance.Here},
+		"on another machine":                 {func(s *start) { s.cache, s.instance = t.TempDir(), 9 }, provenance.Elsewhere},
+		"after a reboot, without its roster": {func(s *start) { s.cache, s.instance = os.DevNull, 9 }, provenance.Elsewhere},
+		"under another path":                 {func(s *start) { s.folder = filepath.Join(s.folder, "other") }, provenance.Elsewhere},
+		"as a copy":                          {func(s *start) { s.files += 2 }, provenance.Elsewhere},
+		"restored":                           {func(s *start) { s.files, s.founding = 5, founding.NewRestoredID(2<<20) }, provenance.Copy},
 	} {
 		if err := stampFolder(first.folder, own); err != nil { // as each case follows the first start
 			t.Fatal(err)
@@ -52,11 +51,28 @@ func TestAFolderCountsOnlyWhereItLastServed(t *testing.T) {
 		next := first
 		c.change(&next)
 		table := open(next)
-		if got, upgrade := table.Locate(noted), table.Locate(released); got != c.want || upgrade != c.upgrade {
-			t.Errorf("%s, its origin is %d, and that of a folder of v0.6.0 %d; want %d and %d", name, got, upgrade, c.want, c.upgrade)
+		if got := table.Locate(noted); got != c.want || table.Locate(table.Imprint()) != provenance.Here {
+			t.Errorf("%s, its origin is %d, want %d; and %d once it has served there", name, got, c.want, table.Locate(table.Imprint()))
 		}
-		if table.Locate(provenance.Imprint{}) != provenance.Here || table.Locate(table.Imprint()) != provenance.Here {
-			t.Errorf("%s, a folder that has noted nothing, or has since served there, is not at home", name)
+	}
+}
+
+func TestAFolderWithoutAPlaceCountsOnlyOnceRestored(t *testing.T) {
+	table := Private(1)
+	table.SetImprint(3, 1)
+	released := provenance.Imprint{Files: 3, Founding: 0xabcdef, Place: 2} // as v0.6.0 left it, with its count of visits
+	for _, c := range []struct {
+		of          founding.ID
+		none, files provenance.Origin
+	}{
+		{founding.Inherited, provenance.Elsewhere, provenance.Elsewhere},
+		{founding.NewID(1<<20, 5), provenance.Elsewhere, provenance.Elsewhere},
+		{founding.NewID(1<<20, 7), provenance.Here, provenance.Copy},
+		{founding.NewRestoredID(1 << 20), provenance.Copy, provenance.Copy},
+	} {
+		table.Bind(uint64(c.of))
+		if none, files := table.Locate(provenance.Imprint{}), table.Locate(released); none != c.none || files != c.files {
+			t.Errorf("under %v, the origins are %d and %d, want %d and %d", c.of, none, files, c.none, c.files)
 		}
 	}
 }

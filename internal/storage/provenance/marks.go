@@ -5,6 +5,7 @@ package provenance
 import (
 	"github.com/homestead-db/homestead/internal/base/logpos"
 	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/base/wire"
 )
 
 // Trust says how far a replica's disk can be believed.
@@ -78,14 +79,16 @@ type Imprint struct {
 type Origin uint8
 
 const (
-	// Here also stands for a folder that has noted no imprint.
+	// Here also stands for a new folder, which has noted no imprint.
 	Here Origin = iota
-	// Elsewhere is another machine or another path, or else the folder is a copy.
+	// Elsewhere is another machine or another path, or else the folder is a copy, or may be one as it names no place.
 	Elsewhere
-	// Copy is an earlier founding, whose backup an operator has restored. It is also a copy of a
-	// folder that v0.6.0 served from, which is held to that release's rule until the format has risen: see group/upgrade.go.
+	// Copy is an earlier founding, whose backup an operator has restored.
 	Copy
 )
+
+// PlacesSince is the first format in which all of a cluster's replicas have noted their places.
+const PlacesSince wire.Version = 6
 
 // placeFlag is set in every place. v0.6.0 kept a small count in its stead.
 const placeFlag = 1 << 63

@@ -33,6 +33,8 @@ A model that tested this found that a checkpoint from amid a recovery counted as
 
 Until `finish-upgrade`, two regions can still start on stale *copies* of v0.6.0's files on other machines, or on old folders of v0.5.0 or before. Take two runs. In one, a stopped cluster is copied or upgraded as those releases' manuals say, and starts. In the other, it first goes on and confirms writes in other folders, whose machines are then off. Those releases noted that nowhere else, so every bit that the nodes can read is the same. Either both runs wait, or neither does.
 
-Applying the same rule to copies ended the loss, and failed `TestCopiesFromBeforeAnUpgradeCountOnlyUntilItIsFinished`: no saved cluster of v0.6.0 then opens without an order, which ends its sessions. `TestStaleCopiesFromBeforeAnUpgradeDoNotCountWhileItIsUnfinished` is expected to fail.
+Applying the same rule to copies ended the loss, and failed `TestCopiesFromBeforeAnUpgradeCountOnlyUntilItIsFinished`: no saved cluster of v0.6.0 then opens without an order, which ends its sessions. `TestStaleCopiesFromBeforeAnUpgradeDoNotCountWhileItIsUnfinished` was expected to fail.
 
 Nor can any later release help if the machines that return still run v0.6.0, or if all regions return with their marks.
+
+**Since then.** These folders open only [through a restore in place](../../decisions/restoring-in-place.md), which replaced all the rules above but the first.

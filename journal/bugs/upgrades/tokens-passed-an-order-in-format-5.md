@@ -20,4 +20,6 @@
 | Take the date from `Lineage.Declared`, which format 5 stores | Orders that lose nothing set that too. And it comes from one machine's clock, so a wrong one would refuse all sessions for good. |
 | Mark the order in a bit of the lanes' epochs | It works only if the leader that took the order was upgraded already. |
 
-**Tests.** `TestAnUndatedSessionKeepsTheEntriesThatFit`. `TestAnOrderInFormat5EndsEveryOlderSession` is expected to fail.
+**Tests.** `TestAnUndatedSessionKeepsTheEntriesThatFit`. `TestAnOrderInFormat5EndsEveryOlderSession` was expected to fail.
+
+**Since then.** No cluster runs in format 5, and one that leaves it [gets a new founding](../../decisions/restoring-in-place.md), which ends all its tokens.
