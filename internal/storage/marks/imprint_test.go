@@ -38,7 +38,8 @@ func TestAFolderCountsOnlyWhereItLastServed(t *testing.T) {
 		want   provenance.Origin
 	}{
 		"after a reboot":                     {func(s *start) { s.instance++ }, provenance.Here},
-		"in a new container on one boot":     {func(s *start) { s.cache = t.TempDir() }, provenance.Here},
+		"in a new container on one boot":     {func(s *start) { s.cache = t.TempDir() }, provenance.Elsewhere},
+		"without its roster, on one boot":    {func(s *start) { s.cache = os.DevNull }, provenance.Here},
 		"on another machine":                 {func(s *start) { s.cache, s.instance = t.TempDir(), 9 }, provenance.Elsewhere},
 		"after a reboot, without its roster": {func(s *start) { s.cache, s.instance = os.DevNull, 9 }, provenance.Elsewhere},
 		"under another path":                 {func(s *start) { s.folder = filepath.Join(s.folder, "other") }, provenance.Elsewhere},

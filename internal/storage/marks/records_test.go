@@ -61,7 +61,7 @@ func (m machine) stamp() []byte {
 }
 
 func TestADamagedNoteVouchesForNoFolder(t *testing.T) {
-	m := newMachine(t)
+	m := newMachine(t).begin()
 	note, stamp := m.serve(2, 9), m.stamp()
 	if id, _ := m.idWith(note, stamp); id != 1 {
 		t.Fatalf("the sound note has the id %x", id)
@@ -79,7 +79,7 @@ func TestADamagedNoteVouchesForNoFolder(t *testing.T) {
 }
 
 func TestAFlippedBitInAStampLetsNoEarlierNoteVouch(t *testing.T) {
-	m := newMachine(t)
+	m := newMachine(t).begin()
 	earlier := m.serve(1, 9)
 	m.away(1)
 	for _, damaged := range damages(m.stamp()) {
@@ -90,7 +90,7 @@ func TestAFlippedBitInAStampLetsNoEarlierNoteVouch(t *testing.T) {
 }
 
 func TestATornSaveLeavesANoteSound(t *testing.T) {
-	m := newMachine(t)
+	m := newMachine(t).begin()
 	before, after := m.serve(2, 8), m.serve(2, 9)
 	for name, torn := range map[string][]byte{
 		"of two entries":          slices.Concat(before[:2*recordBytes], after[2*recordBytes:]),
@@ -103,7 +103,7 @@ func TestATornSaveLeavesANoteSound(t *testing.T) {
 }
 
 func TestNotesOfEarlierReleasesCountUnlessALineIsDamaged(t *testing.T) {
-	m := newMachine(t)
+	m := newMachine(t).begin()
 	m.serve(2, 9)
 	m.runV070(2)
 	note, err := os.ReadFile(m.note)
@@ -121,15 +121,40 @@ func TestNotesOfEarlierReleasesCountUnlessALineIsDamaged(t *testing.T) {
 	}
 }
 
-// A note is named after the boot that makes it. Its successor lacks its entries, and so must not vouch for the same folders.
+// Its successor lacks its entries, and so must not vouch for the same folders.
 func TestANoteThatIsReplacedInItsFirstBootGetsAnotherID(t *testing.T) {
-	for _, kept := range []int{3 * recordBytes, 0} {
+	for name, spoil := range map[string]func(path string, note []byte) error{
+		"damaged": func(path string, note []byte) error {
+			note[len(note)-recordBytes] ^= 1
+			return os.WriteFile(path, note, 0o600)
+		},
+		"emptied": func(path string, _ []byte) error { return os.Truncate(path, 0) },
+		"deleted": func(path string, _ []byte) error { return os.Remove(path) },
+	} {
 		m := newMachine(t)
-		note := m.serve(2, 9)
-		note[len(note)-recordBytes] ^= 1
-		m.must(os.WriteFile(m.note, note[:kept], 0o600))
-		if id := m.run(1); id == 1 || m.run(1) != id {
-			t.Errorf("the successor of a damaged note of %d bytes has the id %x, or does not keep it", kept, id)
+		first := m.run(1)
+		m.must(spoil(m.note, m.serve(2, 9)))
+		if id := m.run(1); id == first || m.run(1) != id {
+			t.Errorf("the successor of a note that was %s has the id %x, or does not keep it", name, id)
+		}
+	}
+}
+
+// The node starts while no note can be saved, and so takes the id of the deleted one.
+func TestANoteThatIsSavedLateVouchesOnlyForAFolderThatHasServed(t *testing.T) {
+	for _, serves := range []bool{false, true} {
+		m := newMachine(t)
+		first, cache := m.run(1), filepath.Dir(filepath.Dir(m.note))
+		m.must(os.RemoveAll(cache), os.Symlink(m.folder, cache))
+		roster, unsaved := OpenRoster(m.folder, "node", 1, func(error) {})
+		table := Private(1)
+		table.SetRoster(roster)
+		if m.must(os.Remove(cache)); serves {
+			table.note(0, reached(9), 3)
+		}
+		m.must(table.Close())
+		if rebooted := m.run(2); unsaved == nil || roster.ID != first || (rebooted == first) != serves || table.Unnoted() {
+			t.Errorf("having served: %t, the ids are %x, %x and %x", serves, first, roster.ID, rebooted)
 		}
 	}
 }

@@ -185,6 +185,7 @@ func TestARosterThatWasOutOfSightVouchesForNoLaterFolder(t *testing.T) {
 			return table
 		}
 		table := start(1)
+		first := table.roster.ID
 		table.note(0, inShift(5), 0)
 		path, _ := notePath("rosters", folder, "node")
 		own, _ := readStamp(folder)
@@ -193,16 +194,17 @@ func TestARosterThatWasOutOfSightVouchesForNoLaterFolder(t *testing.T) {
 			table = start(1)
 		}
 		table.note(0, inShift(6), 0)
-		if start(2).roster.ID != 1 {
+		later := table.roster.ID
+		if start(2).roster.ID != later {
 			t.Error("the later roster does not vouch for the folder")
 		}
 		if err := errors.Join(hidden, os.Rename(path+".hidden", path)); err != nil {
 			t.Fatal(err)
 		}
-		if id := start(3).roster.ID; id == 1 || start(4).roster.ID != id {
+		if id := start(3).roster.ID; id == later || start(4).roster.ID != id {
 			t.Errorf("with a restart: %t, any snapshot since would pass, or the folder moves at every start", restarts)
 		}
-		if stampFolder(folder, own) != nil || start(5).roster.ID != 1 {
+		if stampFolder(folder, own) != nil || start(5).roster.ID != first {
 			t.Error("the roster no longer vouches for a folder that has served under no other")
 		}
 	}
@@ -223,6 +225,7 @@ func TestARosterThatIsBackInUseVouchesForItsFolder(t *testing.T) {
 		return table
 	}
 	table := start(1)
+	first := table.roster.ID
 	table.note(0, inShift(5), 0)
 	path, _ := notePath("rosters", folder, "node")
 	hidden := os.Rename(path, path+".hidden")
@@ -231,8 +234,8 @@ func TestARosterThatIsBackInUseVouchesForItsFolder(t *testing.T) {
 		t.Fatal(err)
 	}
 	table = start(2)
-	if _ = table.Close(); table.roster.ID != 1 || table.LastShift(0) != 6 {
-		t.Errorf("the roster has the id %x and the shift %d, not 1 and 6", table.roster.ID, table.LastShift(0))
+	if _ = table.Close(); table.roster.ID != first || table.LastShift(0) != 6 {
+		t.Errorf("the roster has the id %x and the shift %d, not %x and 6", table.roster.ID, table.LastShift(0), first)
 	}
 }
 

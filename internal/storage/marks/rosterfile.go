@@ -45,10 +45,14 @@ type rosterFile struct {
 	// stamp is the content's, and spent says that some file has had it.
 	stamp stamp
 	spent bool
+	// mayRepeatID says that an earlier file of this boot may have had the id. This one lacks its entries, and so is written
+	// only with its first own. By then the marks have judged the folder, and the log has their verdict.
+	mayRepeatID bool
 }
 
 // OpenRoster returns that of the node with some identity, for whatever is mounted as some folder. It is in the user's
-// cache. If there is none yet, it gets the given id, and if it is damaged a new one.
+// cache. A new one gets a random id, as it lacks the entries of any that was damaged or deleted. Only while
+// none can be saved does the id follow from the given one, which must change with each boot.
 //
 // With an error it returns one that is saved as soon as it can be. Folders must still take shifts, or an earlier roster would count against them.
 func OpenRoster(folder, identity string, id uint64, failed func(error)) (*Roster, error) {
@@ -65,7 +69,7 @@ func OpenRoster(folder, identity string, id uint64, failed func(error)) (*Roster
 		f.stamp = f.stamp.takenBy(folder)
 	} else {
 		own, _ := readStamp(folder)
-		if f.vouches.Load() || unread == nil { // the damaged or emptied one may have been given the same id, in this boot
+		if f.mayRepeatID = !f.vouches.Load() && unread != nil && CheckNotes(folder) != nil; !f.mayRepeatID {
 			own.mask = newInstance()
 		}
 		f.stamp = stamp{id: id ^ own.mask, mask: own.mask}
@@ -155,14 +159,14 @@ func (f *rosterFile) rewrite() error {
 	}
 	copy(f.content, f.stamp.header(len(f.content)/recordBytes-1))
 	f.grown = false
-	err := CheckNotes(f.folder)
-	if err == nil {
+	err, due := CheckNotes(f.folder), !f.mayRepeatID || len(f.content) > recordBytes
+	if err == nil && due {
 		err = writeNote(f.path, f.content)
 	}
-	if headroom.NoRoom(err) && f.rewriteInPlace() == nil {
+	if due && headroom.NoRoom(err) && f.rewriteInPlace() == nil {
 		err = nil
 	}
-	if err == nil || f.isStamped() { // as even an attempt that has failed may have left the id
+	if err == nil && due || f.isStamped() { // as even an attempt that has failed may have left the id
 		f.spent = true
 		f.vouches.Store(true)
 	}

@@ -30,7 +30,14 @@ func (m machine) must(errs ...error) {
 	}
 }
 
-// run returns the id under which the folder serves. A new note gets the given one.
+// begin gives the folder a note with the id 1, as a new one's is random.
+func (m machine) begin() machine {
+	m.runV070(1)
+	m.run(1)
+	return m
+}
+
+// run returns the id under which the folder serves, in some boot.
 func (m machine) run(id uint64) uint64 {
 	m.Helper()
 	roster, err := OpenRoster(m.folder, "node", id, func(err error) { m.Error(err) })
@@ -55,16 +62,22 @@ func (m machine) runV070(id uint64) uint64 {
 	return id
 }
 
-// away has the folder serve under another note, and come back.
+// away has the folder serve in some boot while its note is out of sight, and no other can be saved.
 func (m machine) away(id uint64) {
-	m.must(os.Rename(m.note, m.note+".hidden"))
-	m.run(id)
-	m.must(os.Rename(m.note+".hidden", m.note))
+	cache := os.Getenv("HOME")
+	m.cacheIn("")
+	roster, _ := OpenRoster(m.folder, "node", id, func(error) {})
+	roster.close()
+	m.cacheIn(cache)
+}
+
+func (m machine) cacheIn(dir string) {
+	m.Setenv("HOME", dir)
+	m.Setenv("XDG_CACHE_HOME", dir)
 }
 
 func TestAFolderThatHasReturnedKeepsItsPlaceUnderV070(t *testing.T) {
-	m := newMachine(t)
-	m.run(1)
+	m := newMachine(t).begin()
 	for range 8 { // as a mask is random
 		m.away(1)
 		id := m.run(3)
@@ -107,8 +120,7 @@ func TestAFolderThatHasMovedUnderV070KeepsItsPlaceAtTheNextUpgrade(t *testing.T)
 }
 
 func TestADamagedStampShowsNothingOfANote(t *testing.T) {
-	m := newMachine(t)
-	m.run(1)
+	m := newMachine(t).begin()
 	m.away(1)
 	m.must(os.WriteFile(filepath.Join(m.folder, stampFile), make([]byte, 64), 0o600))
 	if id := m.run(2); id == 1 || m.run(3) != id {
@@ -121,8 +133,7 @@ func TestNoWriteIsTakenUntilTheFolderHasItsStamp(t *testing.T) {
 	for _, cache := range []string{t.TempDir(), ""} {
 		m := newMachine(t)
 		m.run(1)
-		t.Setenv("HOME", cache)
-		t.Setenv("XDG_CACHE_HOME", cache)
+		m.cacheIn(cache)
 		path := filepath.Join(m.folder, stampFile)
 		m.must(os.Remove(path), os.Mkdir(path, 0o700))
 		roster, _ := OpenRoster(m.folder, "node", 1, func(error) {})

@@ -8,6 +8,10 @@
 
 **Cost.** Another model showed that a node with a damaged note now counts as moved at any start, and not only after a reboot. If that befalls two nodes in every region, a clean restart waits for `declare-lost`, which loses nothing. Notes that are deleted in any boot but their first did so already. `folders/damaged_notes_make_a_restart_need_an_order.py` is expected to fail.
 
-**What is left.** A note that is deleted in its first boot still gets its id again, as it cannot be told from one that was never saved. A random id whenever the new note can be saved should cure that. But machines whose caches have just become writable would then all count as moved, and we had no time to try it.
+**A deleted note** still got its id again in v0.8.0, as it cannot be told from one that was never saved. Now every new note that can be saved gets a random id. A node that can save none still takes the boot's, and the cache may become writable just afterwards. So such a note is written only with its first entry, which follows the sync of the marks' verdict on the folder.
 
-**Tests.** `TestANoteThatIsReplacedInItsFirstBootGetsAnotherID` and `folders/flipped_bit_in_a_note_lets_a_snapshot_pass.py --first-boot`. With `--cleared`, that script is expected to fail.
+That has a cost too. A node counts as moved once if it loses its cache between two starts of one boot, as a container without a volume for it does, or if it restarts with a cache for the first time. The supplied unit and manifests keep the cache.
+
+Seven tests of `marks` failed with the random id. One asserted that a new container on one boot has not moved. The other six expected the id 1, and several that passed had become void, as they only asked for another. All now compare with the id that the folder really had.
+
+**Tests.** `TestANoteThatIsReplacedInItsFirstBootGetsAnotherID`, `TestANoteThatIsSavedLateVouchesOnlyForAFolderThatHasServed`, and `folders/flipped_bit_in_a_note_lets_a_snapshot_pass.py --first-boot`, also with `--port --cleared`.
