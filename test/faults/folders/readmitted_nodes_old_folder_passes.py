@@ -1,7 +1,7 @@
 """In west and in east, node 3 dies and is replaced. It later gets its replica back, on a new machine, while node 2 is paused.
 After a power cut, node 1 starts without its folder, and node 3's first machine boots in place of the new one.
 No folder is lost, and nobody gives an order. The shard must wait, but it serves the balances from before.
-If the move waits for node 2, that is resumed after 15 s.
+Node 2 stays paused until it is killed. If the move waits for it, node 4 still has the writes, and so starts without its folder too.
 
 With --dropped nobody is paused. Instead node 3 has had two new disks before it dies, and node 4 gets one while node 3 is out.
 With --three there is a third region, which is down during the last writes.
@@ -57,14 +57,15 @@ with site(regions=("west", "east", "eu")[:2 + THREE], shards=1) as c:
     await_health()
     if DROPPED and not CONTROL:
         new_disks(four)
-    for paused, *nodes in zip(two, one, four, three):
-        if not DROPPED and not CONTROL:
-            c.procs[paused].send_signal(signal.SIGSTOP)
-            if ends_soon(*nodes):
-                continue
+    holders = list(one)
+    for paused, at, old, new in zip(two, one, four, three):
+        if DROPPED or CONTROL:
+            replace(at, old, new)
+            continue
+        c.procs[paused].send_signal(signal.SIGSTOP)
+        if not ends_soon(at, old, new):
             say("the move waits for", paused)
-            c.procs[paused].send_signal(signal.SIGCONT)
-        replace(*nodes)
+            holders.append(old)
     c.kill(*two, *c.regions.get("eu", ()))
     c.conn("west-1").load(("SET", k, "new") for k in keys)
     say(len(keys), "new balances are confirmed")
@@ -74,16 +75,16 @@ with site(regions=("west", "east", "eu")[:2 + THREE], shards=1) as c:
     last = dict(c.machine), dict(c.disk)
     for n in three:
         c.machine[n], c.disk[n] = first[n]
-    c.disk.update({n: c.new_disk(n) for n in one})
+    c.disk.update({n: c.new_disk(n) for n in holders})
     c.reboot(*c.names())
     c.start(*c.names())
     c.wait(lambda: len(balances()) == len(keys), 15)
     say("without the last folders:", (without := balances()).count("old"), "old balances, and", len(keys) - len(without), "refusals")
 
-    c.kill(*one, *three)
+    c.kill(*holders, *three)
     c.machine, c.disk = last
-    c.reboot(*one, *three)
-    c.start(*one, *three)
+    c.reboot(*holders, *three)
+    c.start(*holders, *three)
     time.sleep(3)
     c.healthy("west-1", 30)
     say("with them back:", (back := balances()).count("new"), "new balances, and", len(keys) - len(back), "refusals")
