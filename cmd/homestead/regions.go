@@ -87,10 +87,6 @@ func newRegionChangeCommand(run func(*regionChange, context.Context) error, cmd 
 		c.name, c.out, c.progress = names[0], cmd.OutOrStdout(), cmd.ErrOrStderr()
 		if c.options, err = target.options(cmd); err != nil {
 			return err
-		} else if local, err := askRegion(cmd.Context(), c.options); err != nil {
-			return err
-		} else if err = directory.CheckFormat(local.Format); err != nil {
-			return err
 		} else if err = c.askRegion(cmd.Context()); err != nil {
 			return err
 		}

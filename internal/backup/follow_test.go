@@ -40,15 +40,13 @@ type mockShard struct {
 
 const mockLeader = 1
 
-var mockFormat = wire.Newest
-
 type mockHost struct {
 	*mockShard
 	id topology.NodeID
 }
 
 func (mockHost) Origin() archive.Origin {
-	return archive.Origin{Cluster: "c", Founding: "f", Regions: []string{"a", "b"}, Shards: 1, Format: mockFormat}
+	return archive.Origin{Cluster: "c", Founding: "f", Regions: []string{"a", "b"}, Shards: 1, Format: wire.Newest}
 }
 
 func (mockHost) Shards() []topology.Shard { return []topology.Shard{0} }
@@ -171,7 +169,7 @@ type upgradingHost struct {
 
 func (h upgradingHost) Origin() archive.Origin {
 	origin := h.mockHost.Origin()
-	origin.Format = max(stream.Since, h.format.Version())
+	origin.Format = max(stream.Since, h.format.Risen())
 	return origin
 }
 
@@ -205,12 +203,6 @@ func TestACopyAcrossAnUpgradeCountsAsOfTheEarlierFormat(t *testing.T) {
 			}
 		})
 	}
-}
-
-func TestAgentsKeepOneFollowerUntilAnUpgradeIsFinished(t *testing.T) {
-	mockFormat = stream.Since
-	defer func() { mockFormat = wire.Newest }()
-	TestAgentsKeepOneFollowerThroughFailures(t)
 }
 
 func TestAgentsKeepOneFollowerThroughFailures(t *testing.T) {

@@ -20,8 +20,6 @@ const (
 	fileMovers = 4
 	// A sweep of the bucket comes every sweepInterval, or after dueSweepInterval if it is known to have work.
 	sweepInterval, dueSweepInterval = time.Minute, 5 * time.Second
-	// encryptedSince is the format from which objects are.
-	encryptedSince = 7
 )
 
 // openBucket gives the store its region's bucket for history, if there is one.
@@ -35,7 +33,6 @@ func (n *node) openBucket() {
 		Config: offload.Config{
 			Bucket: n.config.HistoryBucket, Folder: n.historyFolder, Node: n.self.Name,
 			Owner: sync.OnceValue(n.bucketOwner), BranchAt: n.branchAt, Serves: n.servesBranch, Claim: n.bucketClaim(),
-			Unencrypted: func() bool { return n.host.Format() < encryptedSince },
 		},
 		AtHome: func(tx *store.Tx, slot topology.Slot, key []byte) bool {
 			name, _ := command.Owner(slot, store.History, key)

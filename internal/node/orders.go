@@ -9,7 +9,6 @@ import (
 	"strings"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
-	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/core/directory"
 )
@@ -54,22 +53,19 @@ func lossOf(word string, cluster *topology.Cluster, nodes []topology.Node, here 
 // drain tells the region's cells, and its record in the directory, which outlives their disks.
 func (b backend) drain(ctx context.Context, kind call.Kind) ([]byte, error) {
 	reply, cellsErr := b.orderCells(ctx, call.Request{Kind: kind})
-	var format wire.Version
-	b.onHost(func() { format = b.host.Directory().Format.Version() })
 	recordErr := b.amend(ctx, func(r *directory.Record) error {
 		r.Drained = kind == call.Drain
 		return nil
 	})
-	return reportDrain(kind, format, reply, cellsErr, recordErr)
+	return reportDrain(kind, reply, cellsErr, recordErr)
 }
 
 // reportDrain says what came of both. A cell is drained if either says so, and no failure shows that nothing has changed.
-func reportDrain(kind call.Kind, format wire.Version, reply []byte, cellsErr, recordErr error) ([]byte, error) {
-	const recordedSince = 5
+func reportDrain(kind call.Kind, reply []byte, cellsErr, recordErr error) ([]byte, error) {
 	switch {
 	case cellsErr == nil && recordErr == nil:
 		return reply, nil
-	case kind == call.Drain && recordErr == nil && format >= recordedSince:
+	case kind == call.Drain && recordErr == nil:
 		return []byte("The region is drained. Some shards have not answered, and will take the order from the directory: see `homestead status`."), nil
 	}
 	return nil, fmt.Errorf("the order may yet take effect, in some shards or in all, so repeat it until it succeeds, or do that with its opposite: %w",

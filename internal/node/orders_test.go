@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
-	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/core/call"
 )
 
@@ -36,20 +35,18 @@ func TestADrainThatMayTakeEffectSaysSo(t *testing.T) {
 	failure := errors.New("no answer")
 	for _, c := range []struct {
 		kind                call.Kind
-		format              wire.Version
 		cellsErr, recordErr error
 		holds               bool
 	}{
-		{call.Drain, 5, nil, nil, true},
-		{call.Drain, 5, failure, nil, true},
-		{call.Drain, 4, failure, nil, false}, // whose record cannot say so
-		{call.Drain, 5, nil, failure, false},
-		{call.Drain, 5, failure, failure, false},
-		{call.Undrain, 5, nil, nil, true},
-		{call.Undrain, 5, failure, nil, false},
-		{call.Undrain, 5, nil, failure, false},
+		{call.Drain, nil, nil, true},
+		{call.Drain, failure, nil, true},
+		{call.Drain, nil, failure, false},
+		{call.Drain, failure, failure, false},
+		{call.Undrain, nil, nil, true},
+		{call.Undrain, failure, nil, false},
+		{call.Undrain, nil, failure, false},
 	} {
-		reply, err := reportDrain(c.kind, c.format, []byte("taken"), c.cellsErr, c.recordErr)
+		reply, err := reportDrain(c.kind, []byte("taken"), c.cellsErr, c.recordErr)
 		if (err == nil) != c.holds || err != nil && (!errors.Is(err, failure) || !strings.Contains(err.Error(), "may yet take effect")) {
 			t.Errorf("%+v gives %q and %v", c, reply, err)
 		}

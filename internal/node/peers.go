@@ -50,6 +50,7 @@ func (n *node) startHost() (stop func(), err error) {
 		return nil, err
 	}
 	options.Loop, options.Format, options.Lookup = n.loop.Loop, n.host.Format, n.lookup
+	options.BelowFloor = n.host.BelowFloor
 	options.FirstFormat = func() wire.Version { return n.host.Founding().ID().Format() }
 	options.Announced = n.host.Directory().Announced
 	n.resolver = resolver.New(net.DefaultResolver.LookupHost)
@@ -110,7 +111,7 @@ func (n *node) receive(from topology.NodeID, frame []byte, deliver func(...host.
 	memory := eventLists.Get().(*[]host.Event)
 	events, err := n.host.Accept(from, frame, *memory)
 	if err != nil {
-		n.logger.Warn("a peer sent a frame that cannot be read", "peer", from, "error", err)
+		n.logger.Warn("a peer sent a frame that is refused", "peer", from, "error", err)
 	}
 	if events = n.host.Route(events); len(events) > 0 {
 		deliver(events...)

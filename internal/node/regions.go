@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"slices"
 
 	"github.com/homestead-db/homestead/internal/base/membership"
@@ -62,8 +61,6 @@ func (r regions) relist(name string) ([]byte, error) {
 		return []byte("OK"), nil
 	} else if !r.opening.done.Load() {
 		return nil, r.opening.refusal()
-	} else if err := directory.CheckFormat(r.host.Format()); err != nil {
-		return nil, err
 	}
 	loaded, err := config.Load(r.config.Files[0])
 	if err != nil {
@@ -87,12 +84,8 @@ func (r regions) relist(name string) ([]byte, error) {
 
 // checkListed refuses a file with too few regions for the node's data, or with more than the previous release could work beside.
 func (n *node) checkListed() error {
-	d, cluster := n.host.Directory(), n.config.Cluster
-	switch {
-	case n.config.IsGateway():
+	if n.config.IsGateway() {
 		return nil
-	case cluster.Added > 0 && d.Record(n.self.Region).Version > 0 && directory.CheckFormat(n.host.Format()) != nil:
-		return errors.New("topology.toml lists an added region before the upgrade is finished: put the former file back, and run `homestead finish-upgrade` first")
 	}
-	return d.Membership().Check(cluster)
+	return n.host.Directory().Membership().Check(n.config.Cluster)
 }

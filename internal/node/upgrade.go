@@ -76,7 +76,7 @@ func (n *node) checkReleases() error {
 		return directory.NotUpgraded(behind)
 	}
 	if slices.Sort(gateways); len(gateways) > 0 {
-		return fmt.Errorf("nothing has changed, as the gateways at %q run v0.6.0, which would be refused afterwards: upgrade or stop them", slices.Compact(gateways))
+		return fmt.Errorf("nothing has changed, as the gateways at %q run a release that would be refused afterwards: upgrade or stop them", slices.Compact(gateways))
 	}
 	return nil
 }

@@ -17,9 +17,8 @@ import (
 // No file or record lists the gateways, so an operator hears of them only through the nodes that they call.
 
 const (
-	// gatewaysNeed is the first version whose sessions have a date. A gateway that reads less would pass sessions
-	// that have been rolled back, and begin ones that every node refuses.
-	gatewaysNeed wire.Version = 6
+	// GatewaysNeed is the version that a gateway must read, once the cluster writes it. It is then sent nothing of a later one.
+	GatewaysNeed = wire.Floor
 	// ReportInterval is how often a gateway repeats a report.
 	ReportInterval = time.Second
 	reportLife     = 5 * ReportInterval
@@ -71,13 +70,15 @@ func (t *Transport) AskRelease(of topology.Node) (reads wire.Version, outdated [
 	return answer.Reads, answer.Gateways, err
 }
 
+func (t *Transport) gatewaysNeed() wire.Version { return max(GatewaysNeed, t.options.gatewaysNeed) }
+
 // noteGateway takes a caller's hello, whether or not that is refused.
 func (t *Transport) noteGateway(h *hello, from net.Addr) {
 	r := datedReport{at: poll.Now()}
 	switch {
 	case h.From < FirstGatewayID || h.ClusterID != t.options.ClusterID:
 		return
-	case h.Reads < max(gatewaysNeed, t.needs(h.From)):
+	case h.Reads < max(t.gatewaysNeed(), t.needs(h.From)):
 		r.Name, _, _ = net.SplitHostPort(from.String())
 		r.Outdated = true
 	case len(h.Gateways) > 0:

@@ -8,11 +8,11 @@ import (
 	"github.com/homestead-db/homestead/internal/base/wire"
 )
 
-func TestAGatewayWhoseSessionsHaveNoDateIsNamedAndThenRefused(t *testing.T) {
+func TestAGatewayThatTheNextFormatLeavesBehindIsNamedAndThenRefused(t *testing.T) {
 	var format wire.Format
 	network := &testNetwork{t: t}
-	node, other := network.start(1, func(o *Options) { o.Format = format.Version }), network.start(2)
-	greeting := encodeHello(hello{ClusterID: "test", From: FirstGatewayID, To: 1, Reads: gatewaysNeed - 1})
+	node, other := network.start(1, func(o *Options) { o.Format, o.gatewaysNeed = format.Version, wire.Newest }), network.start(2)
+	greeting := encodeHello(hello{ClusterID: "test", From: FirstGatewayID, To: 1, Reads: wire.Newest - 1})
 	if answer := node.greet(t, greeting); answer.Refusal != "" {
 		t.Fatal("before the upgrade is finished:", answer.Refusal)
 	}
@@ -23,7 +23,7 @@ func TestAGatewayWhoseSessionsHaveNoDateIsNamedAndThenRefused(t *testing.T) {
 		t.Errorf("the node reads format %d, and names %v (%v)", reads, outdated, err)
 	}
 
-	format.Raise(gatewaysNeed)
+	format.Raise(wire.Newest)
 	await(t, "the connection's end", func() bool { node.dropOutdated(); return node.Gateways() == 0 })
 	if answer := node.greet(t, greeting); !strings.Contains(answer.Refusal, "upgrade it") || !slices.Equal(node.GatewayReports(), want) {
 		t.Errorf("the refusal is %q, and the node names %v", answer.Refusal, node.GatewayReports())

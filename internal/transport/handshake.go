@@ -146,16 +146,16 @@ func (t *Transport) hello(ch *channel, c *connection) hello {
 
 // needs returns the version that a peer must read. A node must read what others
 // store, but a gateway only what is written for it, and the session tokens, whose key
-// depends on the format that the cluster began in. See also gatewaysNeed.
+// depends on the format that the cluster began in. See also GatewaysNeed.
 func (t *Transport) needs(peer topology.NodeID) wire.Version {
 	version := func(format func() wire.Version) wire.Version {
 		if format == nil {
-			return wire.Oldest
+			return wire.Floor
 		}
-		return max(format(), wire.Oldest)
+		return max(format(), wire.Floor)
 	}
 	if peer >= FirstGatewayID {
-		return max(version(t.options.FirstFormat), min(version(t.options.Format), gatewaysNeed))
+		return max(version(t.options.FirstFormat), min(version(t.options.Format), t.gatewaysNeed()))
 	}
 	return version(t.options.Format)
 }
@@ -190,16 +190,33 @@ func (t *Transport) check(h hello) error {
 	return t.checkKinship(&h)
 }
 
+// checkFormat refuses a node that this one's first frame would raise to wire.Floor, without an order and for good.
+// What a node needs of another is the format that it writes in. A probe sends no frame, so it needs no such check.
+func (t *Transport) checkFormat(h *hello) error {
+	if max(h.From, h.To) < FirstGatewayID && h.Needs < wire.Floor && t.options.BelowFloor != nil && t.options.BelowFloor() {
+		return UnfinishedUpgrade(h.From, h.Needs)
+	}
+	return nil
+}
+
+// UnfinishedUpgrade refuses a process of an earlier release, whose cluster is in a format below wire.Floor.
+func UnfinishedUpgrade(id topology.NodeID, format wire.Version) error {
+	return fmt.Errorf("process %d still writes format %d, and this release runs only beside v0.8.0 in format %d: "+
+		"run `homestead finish-upgrade` with v0.8.0 on the nodes, or stop them all and upgrade them", id, format, wire.Floor)
+}
+
 // introduce runs the dialler's side of the handshake.
 func (t *Transport) introduce(raw net.Conn, ch *channel, address string) error {
 	return t.handshake(raw, false, func(c *connection) (*channel, error) {
 		if err := t.ask(c, t.hello(ch, c), address); err != nil {
 			return nil, err
 		}
-		if t.options.Filed != nil && c.peer.Reads >= landmarksSince {
+		if err := t.checkFormat(&c.peer); err != nil {
+			return nil, err
+		}
+		if t.options.Filed != nil {
 			t.landmarks.add(ch.peer, address)
 		}
-		t.noteKin(&c.peer)
 		return ch, t.vet(c)
 	})
 }
@@ -215,9 +232,6 @@ func (t *Transport) ask(c *connection, h hello, address string) (err error) {
 	}
 	if c.peer.Eviction != 0 && t.options.Claim.Instance != 0 {
 		t.evict(c.peer)
-	}
-	if c.peer.Reads < h.Needs && c.peer.Reads >= t.needs(h.To) {
-		return errUnchecked
 	}
 	return t.check(c.peer)
 }
@@ -238,6 +252,9 @@ func (t *Transport) welcome(raw net.Conn) error {
 			return nil, writeHello(c.stream, answer)
 		}
 		if err == nil {
+			err = t.checkFormat(&c.peer)
+		}
+		if err == nil {
 			err = t.vet(c)
 		}
 		if err != nil {
@@ -245,7 +262,6 @@ func (t *Transport) welcome(raw net.Conn) error {
 			_ = writeHello(c.stream, hello{Reads: wire.Newest, Refusal: err.Error(), Eviction: eviction})
 			return nil, err
 		}
-		t.noteKin(&c.peer)
 		ch := t.channel(channelKey{c.peer.From, c.peer.Class})
 		if ch == nil {
 			return nil, net.ErrClosed

@@ -3,6 +3,7 @@ package transport
 import (
 	"bytes"
 	"encoding/binary"
+	"fmt"
 	"io"
 	"net"
 	"reflect"
@@ -97,6 +98,8 @@ func TestVersionsAreNegotiated(t *testing.T) {
 		"the next release":              {this, hello{From: 2, Reads: next, Needs: this}, ""},
 		"a cluster that has moved on":   {this, hello{From: 2, Reads: next, Needs: next}, "process 1 reads formats up to"},
 		"a node that is left behind":    {next, hello{From: 2, Reads: this, Needs: this}, "process 2 reads formats up to"},
+		"a node below the floor":        {wire.Floor, hello{From: 2, Reads: wire.Floor - 1}, "process 2 reads formats up to 6"},
+		"a gateway below the floor":     {wire.Floor, hello{From: FirstGatewayID, Reads: wire.Floor - 1}, fmt.Sprint("process ", FirstGatewayID, " reads formats up to 6")},
 		"a gateway that is left behind": {next, hello{From: FirstGatewayID, Reads: this, Needs: this}, ""},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -116,6 +119,26 @@ func TestVersionsAreNegotiated(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestANodeBelowTheFloorRaisesNoEarlierReleasesNode(t *testing.T) {
+	for name, c := range map[string]struct {
+		below   bool
+		peer    hello
+		refused bool
+	}{
+		"an unfinished upgrade": {true, hello{From: 2, Needs: wire.Floor - 1}, true},
+		"a node at the floor":   {true, hello{From: 2, Needs: wire.Floor}, false},
+		"a probe":               {true, hello{From: 2, Needs: wire.Floor - 1, Probe: true}, false},
+		"a new gateway":         {true, hello{From: FirstGatewayID, Needs: wire.Oldest}, false},
+		"an emptied node":       {false, hello{From: 2, Needs: wire.Oldest}, false},
+	} {
+		node := (&testNetwork{t: t}).start(1, func(o *Options) { o.BelowFloor = func() bool { return c.below } })
+		c.peer.ClusterID, c.peer.To, c.peer.Reads = "test", 1, wire.Floor
+		if refusal := node.greet(t, encodeHello(c.peer)).Refusal; (refusal != "") != c.refused || c.refused && !strings.Contains(refusal, "finish-upgrade") {
+			t.Errorf("%s: the refusal is %q", name, refusal)
+		}
 	}
 }
 

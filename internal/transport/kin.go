@@ -5,12 +5,10 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
-	"github.com/homestead-db/homestead/internal/base/wire"
 )
 
 // A process also dials addresses that its file lacks: those of nodes that were added since, or that are being moved.
@@ -18,18 +16,11 @@ import (
 // whose ids, secrets and disks may all be the same. Only the cluster's file is sure to differ, as it has the copy's own
 // hosts. So a call to such an address is taken only if both ends have some node at the same address.
 
-const (
-	// landmarksSince is the first version whose processes make that check.
-	landmarksSince wire.Version = 6
-	// maxLandmarks leave room in a hello for its padding.
-	maxLandmarks = 1024
-)
+// maxLandmarks leave room in a hello for its padding.
+const maxLandmarks = 1024
 
 var errStranger = errors.New("the cluster's files have no node at the same address, so one is taken for a copy's: " +
 	"to change every address of a running cluster, leave one node's for a second round")
-
-var errUnchecked = errors.New("this process's topology.toml lacks that address, and v0.6.0 cannot tell its own cluster from a copy: " +
-	"upgrade that node, or give this process the latest topology.toml")
 
 // A landmark is the hash of a node's id and address.
 type landmark uint64
@@ -43,8 +34,6 @@ func landmarkOf(id topology.NodeID, address string) landmark {
 type landmarks struct {
 	mu  sync.Mutex
 	all []landmark
-	// unchecked says that the process's own cluster has a node of a release which makes no such check.
-	unchecked atomic.Bool
 }
 
 func (l *landmarks) init(filed map[topology.NodeID]string) {
@@ -70,8 +59,7 @@ func (l *landmarks) list() []landmark {
 
 // showKinship adds to a dialler's hello what the peer must have alike, unless the file has it at that address.
 func (t *Transport) showKinship(h *hello, address string) {
-	filed, known := t.options.Filed[h.To]
-	if filed == address {
+	if t.options.Filed[h.To] == address {
 		return
 	}
 	own := t.landmarks.list()
@@ -82,18 +70,6 @@ func (t *Transport) showKinship(h *hello, address string) {
 	// A node that has taken this process's calls there is of its cluster, and may be the first to get a new token key.
 	if t.founding() != 0 && slices.Contains(own, landmarkOf(h.To, address)) {
 		h.Settings = slices.DeleteFunc(h.Settings, func(s Setting) bool { return s == t.options.Kinship })
-	}
-	// An earlier release makes no check. It is called only as a node that was added after the file was written,
-	// and only by a cluster that runs such a release too, whose nodes would call it anyway.
-	if known || !t.landmarks.unchecked.Load() {
-		h.Needs = max(h.Needs, landmarksSince)
-	}
-}
-
-// noteKin is for a peer that has called this process, or taken its call.
-func (t *Transport) noteKin(peer *hello) {
-	if peer.Reads < landmarksSince && peer.From < FirstGatewayID {
-		t.landmarks.unchecked.Store(true)
 	}
 }
 

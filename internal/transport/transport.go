@@ -111,6 +111,10 @@ type Options struct {
 	Format func() wire.Version
 	// FirstFormat is the same for the version that the cluster began in.
 	FirstFormat func() wire.Version
+	// BelowFloor, unless nil, reports that the node's cluster has had no order to rise to wire.Floor.
+	BelowFloor func() bool
+	// gatewaysNeed lets a test ask for more than GatewaysNeed.
+	gatewaysNeed wire.Version
 	// Founding returns the one that the process is of, or zero, and may be nil. Any
 	// goroutine may call it.
 	Founding func() uint64

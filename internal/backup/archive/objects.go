@@ -36,7 +36,7 @@ type objects struct {
 	format    wire.Format
 }
 
-func (o *objects) version() wire.Version { return max(firstFormat, o.format.Version()) }
+func (o *objects) version() wire.Version { return max(firstFormat, o.format.Risen()) }
 
 var (
 	// packings hold a block while it is compressed but not encrypted.

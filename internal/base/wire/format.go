@@ -7,17 +7,20 @@ import "sync/atomic"
 // in a later version shows that it has risen, and the process follows before it
 // could write any of that down again, with fields missing.
 //
-// The zero Format is at Oldest. Any goroutine may use it.
+// The zero Format is at Floor. Any goroutine may use it.
 type Format struct{ risen atomic.Uint32 }
 
 // Version returns the version to write in.
-func (f *Format) Version() Version { return max(Oldest, Version(f.risen.Load())) }
+func (f *Format) Version() Version { return max(Floor, f.Risen()) }
+
+// Risen returns the last version that it was raised to, which for an old backup may be below Floor.
+func (f *Format) Risen() Version { return Version(f.risen.Load()) }
 
 // Raise notes that every node reads a version. A gateway may not, and then goes
 // as far as it can.
 func (f *Format) Raise(to Version) {
 	to = min(to, Newest)
-	for old := f.risen.Load(); to > max(Oldest, Version(old)); old = f.risen.Load() {
+	for old := f.risen.Load(); to > Version(old); old = f.risen.Load() {
 		f.risen.CompareAndSwap(old, uint32(to))
 	}
 }

@@ -19,7 +19,6 @@ import (
 // has the rules for the first. The second needs none, as any letter may come late or twice.
 
 const (
-	handoversSince wire.Version = 6
 	// passingTime outlasts the round trip in which the farthest region learns of the new leader.
 	passingTime = 2 * timing.Suspicion
 	// maxHeldLetters wait for a successor to be elected, for up to timing.Suspicion.
@@ -54,9 +53,6 @@ type heldLetter struct {
 
 func (m machine) HandOver(to *group.Successor) {
 	l := m.leader
-	if m.format.Version() < handoversSince {
-		return
-	}
 	// What has gathered would have to be fetched or sent again.
 	if l.propose(true); !l.Leads() {
 		return

@@ -19,13 +19,12 @@ func (m machine) NeedsLog(version uint64) bool { return m.relay.HoldsUp(version)
 // relayed presents a Cell to that.
 type relayed struct{ streamed }
 
-func (r relayed) Store() *store.Bank          { return r.store() }
-func (r relayed) FormatVersion() wire.Version { return r.format.Version() }
-func (r relayed) OldestData() wire.Version    { return founding.ID(r.env.Founding()).OldestData() }
-func (r relayed) Date() (clock.Date, bool)    { return r.clock.Date(r.env.Now()) }
+func (r relayed) Store() *store.Bank       { return r.store() }
+func (r relayed) OldestData() wire.Version { return founding.ID(r.env.Founding()).OldestData() }
+func (r relayed) Date() (clock.Date, bool) { return r.clock.Date(r.env.Now()) }
 
 func (r relayed) Owns(id lane.ID) bool {
-	return r.leader != nil && r.leader.serving && r.leader.sequencer(id) != nil && r.format.Version() >= event.Since
+	return r.leader != nil && r.leader.serving && r.leader.sequencer(id) != nil
 }
 
 func (s *sequencing) Feeds() (*event.Catalog, bool) { return s.relay.Feeds(s.lane) }

@@ -83,10 +83,6 @@ func (d *Directory) AwaitDrains(requests []topology.Redirect, done func(topology
 
 // Notify calls done once a node has heard of one of this node's redirects, or is down. Zero stands for all the others.
 func (d *Directory) Notify(node topology.NodeID, r topology.Redirect, done func()) {
-	if d.Format.Version() < noticesSince {
-		done()
-		return
-	}
 	d.beginBarrier(&barrier{requests: []topology.Redirect{r}, notice: true, done: func(topology.Drained) { done() }}, node)
 }
 
@@ -101,9 +97,6 @@ func (d *Directory) beginBarrier(b *barrier, only topology.NodeID) {
 	d.tickBarriers(d.Env.Now())
 }
 
-// writesBarriers is false for a node that has started empty, until it has learnt the cluster's format.
-func (d *Directory) writesBarriers() bool { return d.Format.Version() >= clusterPortsSince }
-
 func (d *Directory) tickBarriers(now time.Duration) {
 	all := &d.layouts.barriers
 	all.own = slices.DeleteFunc(all.own, func(b *barrier) bool {
@@ -111,7 +104,7 @@ func (d *Directory) tickBarriers(now time.Duration) {
 			b.done(b.report)
 			return true
 		}
-		if now >= b.askAt && d.writesBarriers() {
+		if now >= b.askAt {
 			b.askAt = now + pingInterval
 			for _, id := range b.awaited {
 				d.Env.Send(id, &Barrier{ID: b.id, Drained: topology.Drained{Redirects: b.requests}, Notice: b.notice})
@@ -123,9 +116,6 @@ func (d *Directory) tickBarriers(now time.Duration) {
 
 func (d *Directory) onBarrier(from topology.NodeID, m *Barrier) {
 	all := &d.layouts.barriers
-	if !d.writesBarriers() { // it will be asked again
-		return
-	}
 	if m.Notice {
 		if clients := d.layouts.clients; clients != nil {
 			for _, r := range m.Redirects {

@@ -43,8 +43,6 @@ type Env interface {
 	Background(work, done func())
 	// Replanned reports that this region has a new record.
 	Replanned()
-	// Upgraded reports that none of the node's replicas still counts on the rules of an earlier format.
-	Upgraded() bool
 }
 
 // Config describes a process's directory as it starts.

@@ -45,7 +45,7 @@ func checkUpgraded(records ...*Record) error {
 // NotUpgraded refuses that order for some nodes.
 func NotUpgraded(names []string) error {
 	return fmt.Errorf("nothing has changed, as these nodes are not known to read format %d: %s. "+
-		"Upgrade them, or drain any that is gone for good. An upgraded node is known a few seconds after all its replicas have caught up", wire.Newest, briefly(names))
+		"Upgrade them, or drain any that is gone for good. An upgraded node is known a few seconds after it has started", wire.Newest, briefly(names))
 }
 
 func briefly(names []string) string {
@@ -56,26 +56,20 @@ func briefly(names []string) string {
 	return strings.Join(names, ", ")
 }
 
-// formatToPromise returns the newest version that some region has promised, and every listed node reads.
-func (d *Directory) formatToPromise() wire.Version {
-	promised := wire.Oldest
-	for _, r := range d.records {
+// OrderedFormat returns the newest version that some region has promised. Any goroutine may call it.
+func (d *Directory) OrderedFormat() (promised wire.Version) {
+	for _, r := range *d.published.Load() {
 		promised = max(promised, r.Format)
 	}
-	return min(promised, d.readEverywhere())
+	return promised
 }
+
+// formatToPromise returns that, or as much of it as every listed node reads.
+func (d *Directory) formatToPromise() wire.Version { return min(d.OrderedFormat(), d.readEverywhere()) }
 
 // reads returns the newest version that a node is known to read. A cluster that began
 // in a format admits no node that reads less, so its nodes need not list that.
 func (d *Directory) reads(n *Node) wire.Version { return max(n.Reads, d.Format.Version()) }
-
-// readsItself returns the version that the node lists. That is the newest once its replicas are ready for it, or it is too late to wait.
-func (d *Directory) readsItself() wire.Version {
-	if d.Env.Upgraded() {
-		return wire.Newest
-	}
-	return min(wire.Newest, max(d.Format.Version(), d.local().Format))
-}
 
 // readEverywhere returns the newest version that every listed node reads.
 func (d *Directory) readEverywhere() wire.Version {

@@ -92,11 +92,9 @@ func (d *Directory) Receive(from topology.NodeID, message wire.Value) {
 	}
 }
 
-// declareItself corrects what is said of this node. If the format cannot say that it is opening, it stays down meanwhile.
+// declareItself corrects what is said of this node.
 func (d *Directory) declareItself(now time.Duration) {
-	if !d.Opening || d.Format.Version() >= openingSince {
-		d.table.declare(Health{Node: d.Self.ID, Opening: d.Opening}, now)
-	}
+	d.table.declare(Health{Node: d.Self.ID, Opening: d.Opening}, now)
 }
 
 func (d *Directory) tickGossip(now time.Duration) {
@@ -205,9 +203,7 @@ func (d *Directory) onPing(from topology.NodeID, m *Ping) {
 	m.Versions = m.Versions[:min(len(m.Versions), len(d.records))] // its file may list more regions
 	g, now := &d.gossip, d.Env.Now()
 	if !m.Answer {
-		answer := d.ping(true)
-		answer.Versions = answer.Versions[:len(m.Versions)] // a gateway of v0.6.0 takes no more
-		d.Env.Send(from, answer)
+		d.Env.Send(from, d.ping(true))
 	}
 	for region, version := range m.Versions {
 		d.noteVersion(topology.Region(region), version, now)

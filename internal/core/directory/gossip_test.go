@@ -62,7 +62,6 @@ func (m *member) Now() time.Duration           { return m.now }
 func (m *member) Random() uint64               { return m.random.Uint64() }
 func (m *member) Submit(*call.Call)            {}
 func (m *member) Background(work, done func()) { work(); done() }
-func (m *member) Upgraded() bool               { return true }
 func (m *member) Replanned()                   {}
 
 func (m *member) Send(to topology.NodeID, message wire.Value) {

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
-	"github.com/homestead-db/homestead/internal/base/wire"
 )
 
 // TurnTime is how much later than one node another may hear of a primary. A shard is Turning for that long.
@@ -32,7 +31,6 @@ type layouts struct {
 	// The latest was made from these, and holds until reviewAt.
 	record   *Record
 	digest   uint64
-	format   wire.Version
 	reviewAt time.Duration
 }
 
@@ -44,7 +42,7 @@ func (d *Directory) tickLayout(now time.Duration) {
 	d.tickWatches()
 	l := &d.layouts
 	current := func() bool {
-		return l.record == d.local() && l.digest == d.table.digest && l.format == d.Format.Version() && now < l.reviewAt
+		return l.record == d.local() && l.digest == d.table.digest && now < l.reviewAt
 	}
 	if current() && d.keptBy(d.Self.ID) == nil && d.hasWatchers() == d.table.kept[d.Self.ID].Watchers {
 		return
@@ -63,7 +61,7 @@ func (d *Directory) tickLayout(now time.Duration) {
 
 func (d *Directory) publishLayout(now time.Duration) {
 	l := &d.layouts
-	l.record, l.digest, l.format, l.reviewAt = d.local(), d.table.digest, d.Format.Version(), math.MaxInt64
+	l.record, l.digest, l.reviewAt = d.local(), d.table.digest, math.MaxInt64
 	old := d.Layout()
 	if old == nil {
 		old, l.settledAt = &topology.Layout{Shards: make([]topology.ShardLayout, d.Cluster.Shards)}, make([]time.Duration, d.Cluster.Shards)
@@ -169,13 +167,4 @@ func (d *Directory) direct() bool {
 	return !slices.ContainsFunc(r.Nodes, func(n Node) bool {
 		return (n.ClusterAddr == "" || d.clusterPort(n.ID).Addr == "") && (n.Active || r.Places(n.ID))
 	})
-}
-
-// announcement returns this node as a record in the cluster's format can describe it.
-func (d *Directory) announcement() topology.Node {
-	self := d.Self
-	if d.Format.Version() < clusterPortsSince {
-		self.ClusterAddr = ""
-	}
-	return self
 }

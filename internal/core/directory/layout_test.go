@@ -19,7 +19,7 @@ func newPortedCrowd(t *testing.T) *crowd {
 		n.ClientAddr, n.PeerAddr, n.ClusterAddr = fmt.Sprint("any:", n.ID), fmt.Sprint("peer:", n.ID), fmt.Sprint("cluster:", n.ID)
 	}
 	for _, n := range c.cluster.Nodes {
-		c.start(n, false).Format.Raise(clusterPortsSince)
+		c.start(n, false)
 	}
 	c.run(time.Second)
 	c.lead(1)
@@ -159,9 +159,6 @@ func TestABarrierWaitsForEveryNodeThatIsUp(t *testing.T) {
 
 func TestANoticeOfARedirectStartsNoDrain(t *testing.T) {
 	c := newPortedCrowd(t)
-	for _, m := range c.members {
-		m.Format.Raise(noticesSince)
-	}
 	target, other := c.serve(2, 7), c.serve(3, 7)
 	redirect, ended := topology.Redirect{ID: 9, Slot: 7, Digest: 5}, 0
 	for _, to := range []topology.NodeID{2, 0} {
@@ -229,12 +226,8 @@ func TestSlotMapsNameClusterPortsOnlyIfAllNodesHaveThem(t *testing.T) {
 			t.Fatal(err)
 		}
 		m.adopt(records[0])
-		m.Format.Raise(version)
 		if m.tickLayout(c.now); m.Layout().Direct != (version == clusterPortsSince) {
 			t.Errorf("in format %d, Direct is %t", version, m.Layout().Direct)
-		}
-		if listed := m.local().node(m.Self.ID).Node; listed != m.announcement() {
-			t.Errorf("in format %d it would list itself for ever, as it finds %+v", version, listed)
 		}
 	}
 	r := m.local().clone()

@@ -132,7 +132,7 @@ func (d *Directory) primary(shard topology.Shard) topology.NodeID {
 
 // takeAndYield takes the shards that fall to this node, gives up those that another leads, and lets go of slots that are no longer watched.
 func (d *Directory) takeAndYield(watched func(topology.Slot) bool) {
-	if d.Format.Version() < clusterPortsSince || !d.direct() {
+	if !d.direct() {
 		return
 	}
 	self, t := d.Self.ID, &d.table

@@ -43,14 +43,6 @@ func (d *Directory) presentRecords() []*Record {
 	return slices.DeleteFunc(slices.Clone(d.records), func(r *Record) bool { return !d.Membership().Present().Has(r.Region) })
 }
 
-// added returns what this node lists as Node.Added.
-func (d *Directory) added() int {
-	if d.Format.Version() < regionsSince {
-		return 0
-	}
-	return d.Cluster.Added
-}
-
 func (r *Record) noteStages(leads []Lead) {
 	common := leads[0].Membership
 	for _, l := range leads {
@@ -93,22 +85,12 @@ func (d *Directory) words(o Order) string {
 	return "remove " + d.Cluster.Regions[o.Region]
 }
 
-// CheckFormat returns a Refusal unless a cluster's format lets its regions change.
-func CheckFormat(format wire.Version) error {
-	if format < regionsSince {
-		return Refuse("regions can be added and removed only in format %d: upgrade every node, and run `homestead finish-upgrade`", regionsSince)
-	}
-	return nil
-}
-
 // check returns a Refusal if the regions' stages rule an order out.
 func (d *Directory) check(o Order) error {
 	m, name := d.Membership(), d.Cluster.Regions[o.Region]
 	switch err := m.Check(d.Cluster); {
 	case err != nil:
 		return Refuse("%v", err)
-	case d.Format.Version() < regionsSince:
-		return CheckFormat(d.Format.Version())
 	case o.Add && m.Reached(membership.Draining).Has(o.Region):
 		return Refuse("%s has been removed, and a name is never used again: add the region under another", name)
 	case m.Stage(d.Self.Region) != membership.Member || !o.Add && o.Region == d.Self.Region:

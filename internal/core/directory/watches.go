@@ -45,9 +45,6 @@ func (d *Directory) receiveOfWatches(from topology.NodeID, message wire.Value) {
 }
 
 func (d *Directory) watchingPeers() (peers []topology.NodeID) {
-	if d.Format.Version() < watchesSince {
-		return nil
-	}
 	for _, n := range d.local().Nodes {
 		if n.ID != d.Self.ID {
 			peers = append(peers, n.ID)

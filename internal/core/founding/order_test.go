@@ -37,7 +37,7 @@ func (s seat) Random() uint64                 { return uint64(s.now) }
 func (s seat) IsNode(id topology.NodeID) bool { return id < gateway }
 func (s seat) Reads(id topology.NodeID) wire.Version {
 	if id == s.outdated {
-		return wire.Oldest
+		return wire.Floor
 	}
 	return wire.Newest
 }
@@ -254,7 +254,7 @@ func TestNoFoundingWhileOnlyAnotherFileHasANodeBack(t *testing.T) {
 }
 
 func TestAClusterBeginsInTheNewestFormatThatAllItsNodesRead(t *testing.T) {
-	for outdated, want := range map[topology.NodeID]wire.Version{0: wire.Newest, 3: wire.Oldest} {
+	for outdated, want := range map[topology.NodeID]wire.Version{0: wire.Newest, 3: wire.Floor} {
 		r := newRoom(file(0), file(0), file(0))
 		r.outdated = outdated
 		if _, err := r.found(func() {}); err != nil || r.members[2].ID().Format() != want {

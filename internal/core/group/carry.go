@@ -71,7 +71,7 @@ func (g *Group) carryDue(before uint32) (next carry, due bool) {
 	if (!led || l.endsInEcho()) && len(l.entries) > 0 && l.entries[0].at.Segment < before {
 		due, before = true, l.entries[0].at.Segment
 	}
-	rest := carry{remnants: true, strays: len(l.strays) > 0 && g.format.Version() >= 7}
+	rest := carry{remnants: true, strays: len(l.strays) > 0}
 	if slices.ContainsFunc(rest.runs(l), func(r run) bool { return r.entries[0].at.Segment < before }) {
 		return rest, true
 	}

@@ -281,8 +281,6 @@ func TestARunThatDamageHasCutOffIsCarried(t *testing.T) {
 		r.NoteEnd()
 		restart := func(last int) {
 			r, disk = disk.restartFrom(t, max(disk.released, 1), uint32(last))
-			r.format = new(wire.Format)
-			r.format.Raise(7)
 		}
 		restart(len(disk.records))
 		found := func() []string { return r.log.describe(linksOf(append([]run{r.log.run}, r.log.strays...))) }

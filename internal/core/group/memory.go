@@ -59,11 +59,6 @@ func (g *Group) copied() bool { return g.marks.Locate(g.log.memory.Imprint) == p
 func (g *Group) regain() {
 	m := &g.log.memory
 	forgot, sighted, imprint := m.Forgot, m.Sighted(g.self), g.marks.Imprint()
-	if m.Forgot {
-		g.unplaced = false // the format can tell nothing more of it
-	} else if g.unplaced && !m.Imprint.Placed() && !g.copied() {
-		imprint = m.Imprint // which is left to notePlace
-	}
 	if m.Forgot || m.Missed || m.Imprint != imprint ||
 		m.FolderEpoch.Before(sighted) || m.FolderEpoch.Generation < g.standing.RecoveryGeneration || g.Provisional() {
 		m.FolderEpoch = m.FolderEpoch.Max(sighted).Max(provenance.FolderEpoch{Generation: g.logStanding().RecoveryGeneration})

@@ -77,7 +77,6 @@ type report struct {
 	membership          membership.Membership
 	learnerStalled      bool
 	silentWitness       topology.NodeID
-	upgraded            bool // its replica has noted its place, if it had to
 }
 
 func (a *actor) take(e Event) {
@@ -123,7 +122,7 @@ func (a *actor) run(turnEnd time.Duration) {
 		}
 		g := c.Group()
 		r.behind, r.urgency, r.hedgeAt, r.commitTime = g.Behind(), c.Urgency(), g.HedgeAt(), g.CommitTime()
-		r.leaseEnd, r.members, r.upgraded = g.LeaseEnd(), g.Members(), !g.Unplaced()
+		r.leaseEnd, r.members = g.LeaseEnd(), g.Members()
 		r.leads, r.membership = g.Leader() == a.host.cfg.Self.ID, c.Lanes().Membership
 		r.learnerStalled, r.silentWitness = r.members.Learner != 0 && c.LearnerStalled(), g.SilentWitness()
 	}

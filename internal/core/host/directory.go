@@ -89,15 +89,6 @@ func (e directoryEnv) Submit(c *call.Call) {
 	e.host.Flush()
 }
 
-func (e directoryEnv) Upgraded() bool {
-	for _, c := range e.host.cells {
-		if !e.host.shards[c.Shard()].lastReport().upgraded {
-			return false
-		}
-	}
-	return true
-}
-
 func (e directoryEnv) Replanned() { e.host.exclusively(e.replan) }
 
 func (e directoryEnv) replan() {

@@ -8,6 +8,13 @@ import (
 // Format returns the version that the cluster writes in. Any goroutine may call it.
 func (h *Host) Format() wire.Version { return h.format.Version() }
 
+// BelowFloor reports that the host's folder is of a cluster which nobody has ordered up to wire.Floor, for all that it knows.
+// Its own format does not tell, and nor does its folder's after one start. Any goroutine may call it.
+func (h *Host) BelowFloor() bool {
+	id := h.founding.ID()
+	return id != 0 && id.Format() < wire.Floor && h.Format() == wire.Floor && h.Directory().OrderedFormat() < wire.Floor
+}
+
 // A foundingFormat is the head of a frame that came while the host had no founding.
 type foundingFormat struct {
 	id      founding.ID
@@ -26,7 +33,7 @@ func (h *Host) adoptFormat() {
 
 // saveFormat notes in the folder that the previous release can no longer use it.
 func (h *Host) saveFormat() {
-	if format := h.Format(); format > max(h.cfg.SavedFormat, wire.Oldest) && h.cfg.SaveFormat != nil {
+	if format := h.Format(); format > h.cfg.SavedFormat && h.cfg.SaveFormat != nil {
 		h.cfg.SavedFormat = format
 		h.env.Background(func() { h.cfg.SaveFormat(format) }, func() {})
 	}

@@ -63,7 +63,10 @@ func (h *Host) Accept(from topology.NodeID, frame []byte, events []Event) ([]Eve
 	ours := id == h.founding.ID()
 	if ours {
 		h.format.Raise(c.Version())
-	} else if h.founding.ID() == 0 && c.Version() > wire.Oldest {
+	} else if h.founding.ID() == 0 && id != 0 {
+		if c.Version() < wire.Floor { // to join would be to raise it
+			return events, transport.UnfinishedUpgrade(from, c.Version())
+		}
 		h.overheard.Store(&foundingFormat{id, c.Version()})
 	}
 	for c.More() {

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
@@ -42,12 +43,28 @@ func TestAGatewayKnowsTheFormatAsSoonAsTheFounding(t *testing.T) {
 		c, shard, message := wire.Newest.Encoder(nil), topology.Shard(0), wire.Value(answer)
 		codeHead(&c, &id)
 		codeMessage(&c, &shard, &message)
-		if _, err := h.Accept(from+1, c.Buffer(), nil); err != nil || h.Format() != wire.Oldest {
+		if _, err := h.Accept(from+1, c.Buffer(), nil); err != nil || h.Format() != wire.Floor {
 			t.Fatalf("a stranger's frame left it in format %d (%v)", h.Format(), err)
 		}
 		h.founding.Receive(from+1, answer)
 	}
 	if h.founding.ID() != id || h.Format() != wire.Newest {
 		t.Errorf("it has joined %v in format %d", h.founding.ID(), h.Format())
+	}
+}
+
+func TestAProcessJoinsNoClusterBelowTheFloor(t *testing.T) {
+	h := newLonely(t).host
+	accept := func(version wire.Version, id founding.ID) ([]Event, error) {
+		c, shard, message := version.Encoder(nil), topology.Shard(0), wire.Value(&founding.Answer{Record: founding.Record{ID: id}})
+		codeHead(&c, &id)
+		codeMessage(&c, &shard, &message)
+		return h.Accept(1, c.Buffer(), nil)
+	}
+	if events, err := accept(wire.Floor-1, founding.NewID(1, wire.Floor-1)); len(events) > 0 || err == nil || !strings.Contains(err.Error(), "finish-upgrade") {
+		t.Errorf("an unfinished upgrade's node gives %d events and %v", len(events), err)
+	}
+	if events, err := accept(wire.Oldest, 0); len(events) != 1 || err != nil {
+		t.Errorf("an earlier release's empty node gives %d events and %v", len(events), err)
 	}
 }

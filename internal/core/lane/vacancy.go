@@ -46,7 +46,7 @@ func (e *Replicator) StartEmpty(founding bool) bool {
 		e.logger.Warn("starting the shard empty, on an operator's order")
 		if e.orders.startEmpty = true; !founding {
 			e.orders.startAbove = (restartEpoch + Epoch(e.env.Random())%restartEpoch).Next(e.self)
-			e.orders.startAbove += e.highBits(e.orders.startAbove.era())
+			e.orders.startAbove += highBits(e.orders.startAbove.era())
 		}
 	}
 	return e.orders.startEmpty

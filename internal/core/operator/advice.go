@@ -33,7 +33,7 @@ func (o *Orders) Awaited() string {
 	}
 	if region, waits := o.Replicator.Unendorsed(); waits {
 		return fmt.Sprintf("its own last folders, or an operator's word on %[1]s, which has restarted (volumes may not be mounted: restart each node here on its last folder, "+
-			"which loses nothing; or, if those are gone for good, ask %[1]s for its status%[2]s)", o.Cluster.Regions[region], o.onceUpgraded())
+			"which loses nothing; or, if those are gone for good, ask %[1]s for its status)", o.Cluster.Regions[region])
 	}
 	if o.Replicator.Vacant() && o.Env.Unfinished() {
 		return Unfinished
@@ -90,14 +90,6 @@ func (o *Orders) Awaited() string {
 		remedy = "volumes may not be mounted, as an added region gives no answer without its data: start every node on its own folders"
 	}
 	return fmt.Sprintf("word from %s on what the cell may have forgotten (%s, which loses nothing; %s)", strings.Join(names, " and "), remedy, strings.Join(orders, "; "))
-}
-
-// onceUpgraded is for a wait that v0.6.0 neither shows, nor takes an order for.
-func (o *Orders) onceUpgraded() string {
-	if o.Leader.Format() >= 6 {
-		return ""
-	}
-	return ", once none of its nodes runs v0.6.0"
 }
 
 // unendorsed says whom a cell that has resumed waits for.

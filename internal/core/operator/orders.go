@@ -27,7 +27,6 @@ type Env interface {
 // A Leader is the replica that leads the cell.
 type Leader interface {
 	Lanes() *lane.State
-	Format() wire.Version
 	// Keepers returns those that run.
 	Keepers() []topology.NodeID
 	Propose(record wire.Value)

@@ -47,7 +47,7 @@ func erasuresByStream(feed *event.Feed, erasures []event.Erasure, date time.Dura
 // askForErasures returns calls that have every shard tell its erasures again, if this one holds any of some streams.
 // The others have gone past what an order has cost those.
 func (r *Relay) askForErasures(streams []*call.Call) (calls []*call.Call) {
-	if r.replica.FormatVersion() < event.ErasuresSince || !slices.ContainsFunc(streams, func(c *call.Call) bool { return r.cluster.ShardOf(c.Slot) == r.shard }) {
+	if !slices.ContainsFunc(streams, func(c *call.Call) bool { return r.cluster.ShardOf(c.Slot) == r.shard }) {
 		return nil
 	}
 	date, _ := r.replica.Date()

@@ -22,9 +22,6 @@ func (p *pump) declareGap(f *follower) {
 func (p *pump) skipTo(f *follower, end stream.Cursor, erasures []event.Erasure) {
 	p.logger.Error("the feeds have a gap, as no replica's log goes back to where they stopped", "cause", f.trouble)
 	p.counts.Gaps++
-	if p.replica.FormatVersion() < event.ErasuresSince {
-		erasures = nil
-	}
 	catalog := p.feeds()
 	date, _ := p.replica.Date()
 	for i := range catalog.Feeds {

@@ -97,7 +97,7 @@ func (o *outlet) add(entry *stream.Entry, e *event.Event) {
 	if (*event.Cursor)(&before).Raise(&o.resume); !amid {
 		o.changes, o.continued = 0, false
 	}
-	mayEnd := !amid || !o.continued && o.pump.replica.FormatVersion() >= event.PartsSince
+	mayEnd := !amid || !o.continued
 	if b == nil || mayEnd && (continues || b.bytes+len(e.Body) > batchBytes) {
 		if amid {
 			b.End = event.Cursor(before)

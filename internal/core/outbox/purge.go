@@ -20,7 +20,7 @@ type legacyPurge struct {
 
 func (c *courier) tickLegacyPurge(now time.Duration, date clock.Date) {
 	p := &c.legacyPurge
-	if p.done || now < p.retryAt || !c.progress.Sends || c.replica.FormatVersion() < command.SendersSince || c.replica.OldestData() >= command.SendersSince {
+	if p.done || now < p.retryAt || !c.progress.Sends || c.replica.OldestData() >= command.SendersSince {
 		return
 	}
 	p.retryAt = now + call.Timeout

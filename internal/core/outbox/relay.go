@@ -52,8 +52,6 @@ type Replica interface {
 	// Owns reports whether it leads a cell that takes a lane's writes.
 	Owns(lane.ID) bool
 	Date() (_ clock.Date, known bool)
-	// FormatVersion returns the one that the cluster writes.
-	FormatVersion() wire.Version
 	// OldestData returns the oldest one that its data may have been written in.
 	OldestData() wire.Version
 }

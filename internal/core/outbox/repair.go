@@ -19,7 +19,7 @@ import (
 type repair struct {
 	*Relay
 	rollback lane.Date
-	stamped  lane.Date // the same, if the streams are to store it
+	stamped  lane.Date // the same, once the streams are to store it
 	catalog  event.Catalog
 	// untold has the partitions of the streams that have yet to get their gap. It is nil until the catalogs are back.
 	untold map[string]bool
@@ -83,9 +83,7 @@ func (p *repair) writeCatalogs() []*call.Call {
 }
 
 func (p *repair) interruptStreams() (calls []*call.Call) {
-	if p.replica.FormatVersion() >= event.ErasuresSince {
-		p.stamped = p.rollback
-	}
+	p.stamped = p.rollback
 	batch := event.Encode(&event.Batch{Shard: p.shard, End: event.Cursor(p.applied()), Rollback: p.stamped})
 	for _, f := range p.catalog.Feeds {
 		for number := 0; number < f.Streams && !f.Retired; number++ {

@@ -82,9 +82,6 @@ func (p *pump) tickStragglers(now time.Duration) {
 // noteStragglers adds how far the other streams have got. The next pump on duty then need not go back for those,
 // through a log that may be long, or gone.
 func (p *pump) noteStragglers(news *event.Progress) {
-	if p.replica.FormatVersion() < event.PartsSince {
-		return
-	}
 	front := p.front.cursor
 	for _, o := range p.outlets {
 		if o.straggles() {

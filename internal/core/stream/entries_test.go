@@ -30,7 +30,7 @@ func openedAt(t *testing.T, epoch lane.Epoch) *openedReplica {
 }
 
 func (r *openedReplica) refusal(epoch lane.Epoch) Failure {
-	if response := NewServer(nil, 1, nil, nil, r).check(&Cursor{{Epoch: epoch, Position: 100}}); response != nil {
+	if response := NewServer(nil, 1, nil, r).check(&Cursor{{Epoch: epoch, Position: 100}}); response != nil {
 		return response.Failure
 	}
 	return 0
@@ -63,7 +63,7 @@ func TestACursorIsRefusedOnceItsEntryIsOverdue(t *testing.T) {
 	const epoch = 1 << 20
 	for leadersPosition, want := range map[lane.Position]Failure{1: Diverged, 100: 0} {
 		r := openedAt(t, epoch)
-		s, got := NewServer(nil, 1, nil, nil, r), Failure(0)
+		s, got := NewServer(nil, 1, nil, r), Failure(0)
 		for r.date = Date(time.Hour); r.date < Date(time.Hour+4*time.Second); r.date += Date(100 * time.Millisecond) {
 			s.learn(Watermark{r.date - Date(time.Second), Cursor{{Epoch: epoch, Position: leadersPosition}}})
 			if response := s.check(&Cursor{{Epoch: epoch + 8, Position: 100}}); response != nil && r.date <= Date(time.Hour+time.Second) {

@@ -15,7 +15,7 @@ func (e *clockEnv) Now() time.Duration { return e.now }
 
 func TestASilentReaderGivesWayButNotTheBackupThatIsPresumed(t *testing.T) {
 	env := new(clockEnv)
-	s := NewServer(nil, 1, nil, env, nil)
+	s := NewServer(nil, 1, env, nil)
 	s.PresumeBackup()
 	for i := range 2 * maxHolds {
 		if s.note(2, &Hold{Reader: fmt.Sprint(i), For: time.Hour}) != (i < maxHolds-1) {

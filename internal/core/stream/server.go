@@ -57,7 +57,6 @@ type Replica interface {
 type Server struct {
 	cluster *topology.Cluster
 	self    topology.NodeID
-	format  *wire.Format
 	env     Env
 	replica Replica
 
@@ -69,8 +68,8 @@ type Server struct {
 }
 
 // NewServer returns a server without readers.
-func NewServer(cluster *topology.Cluster, self topology.NodeID, format *wire.Format, env Env, replica Replica) *Server {
-	return &Server{cluster: cluster, self: self, format: format, env: env, replica: replica, awaited: map[awaited]Date{}, lackingUntil: map[topology.NodeID]time.Duration{}}
+func NewServer(cluster *topology.Cluster, self topology.NodeID, env Env, replica Replica) *Server {
+	return &Server{cluster: cluster, self: self, env: env, replica: replica, awaited: map[awaited]Date{}, lackingUntil: map[topology.NodeID]time.Duration{}}
 }
 
 // Serve answers a request, at once or after work in the background.
@@ -102,9 +101,7 @@ func (s *Server) Serve(r *Request, done func(*Response)) {
 func failure(f Failure, cause string) *Response { return &Response{Failure: f, Cause: cause} }
 
 func (s *Server) unfit() string {
-	if s.format.Version() < Since {
-		return "the cluster has yet to be raised to format 6"
-	} else if cause := s.replica.Unfit(); cause != "" {
+	if cause := s.replica.Unfit(); cause != "" {
 		return "the replica waits for " + cause
 	} else if slices.ContainsFunc(s.replica.Lanes().Logs[:len(s.cluster.Founded())], func(l lane.Log) bool { return l.Modern == 0 }) {
 		return "a lane has yet to get an owner" // until then, replicas may leave out some of its writes

@@ -33,7 +33,7 @@ func (oneChunk) Close()                                              {}
 func TestAChunkIsNotGivenOnceItsDataHasBeenReplaced(t *testing.T) {
 	for _, replaced := range []bool{false, true} {
 		env := new(slowEnv)
-		s := NewServer(nil, 1, nil, env, trustedReplica{})
+		s := NewServer(nil, 1, env, trustedReplica{})
 		s.snapshots = []*openSnapshot{{Source: oneChunk{}, id: 1}}
 		var got *Response
 		s.chunk(&Request{Op: Chunk, Snapshot: 1}, func(r *Response) { got = r })

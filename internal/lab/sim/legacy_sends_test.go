@@ -9,24 +9,24 @@ import (
 	"github.com/homestead-db/homestead/internal/redis/command"
 )
 
-func TestAShardThatSentBeforeAnUpgradeIsPurgedAfterIt(t *testing.T) {
+func TestAShardThatSentBeforeAnUpgradeIsPurgedOnce(t *testing.T) {
 	t.Parallel()
 	for founded, want := range map[wire.Version]int{command.SendersSince - 1: 1, 0: 0} {
-		playSend(t, founded, want, func(w *world) { w.finishUpgrade() })
+		playSend(t, founded, want, want, (*world).finishUpgrade)
 	}
 }
 
 func TestAShardThatSentIsPurgedAfterItsFoldersAreRestored(t *testing.T) {
 	t.Parallel()
-	playSend(t, command.SendersSince-1, 1, func(w *world) {
+	playSend(t, 0, 0, 1, func(w *world) {
 		m := w.unattendedMounts()
 		m.restoreFolders()()
 		m.settle()
 	})
 }
 
-// playSend has a shard make a send, and counts the tombstones that it has after some change.
-func playSend(t *testing.T, founded wire.Version, want int, change func(*world)) {
+// playSend has a shard make a send, and counts the tombstones that it has before and after some change.
+func playSend(t *testing.T, founded wire.Version, before, after int, change func(*world)) {
 	w := newWorld(newRandom(1), crampedLayout(), flaggedTrace())
 	w.outdated = founded
 	w.play(t, 1, func(w *world) {
@@ -43,8 +43,8 @@ func playSend(t *testing.T, founded wire.Version, want int, change func(*world))
 			}
 		}
 		w.callAll(w.processes[0], callOf(call.Write, "ann", []string{"INCR", "ann"}, []string{"HS.SEND", "SET", "bob", "secret"}))
-		expectTombstones(0)
+		expectTombstones(before)
 		change(w)
-		expectTombstones(want)
+		expectTombstones(after)
 	})
 }

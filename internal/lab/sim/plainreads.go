@@ -52,7 +52,7 @@ func (l *life) passOn(r *request, c *call.Call) {
 	}
 	leader := l.host.Directory().Layout().Shards[w.cluster.ShardOf(c.Slot)].Leader.Node
 	if !w.batchesReads || r.stream != 0 || r.Kind != history.Read || c.Kind == call.StrongRead || len(c.Program.Commands) != 2 ||
-		l.host.Format() < 6 || leader == 0 || leader == l.node.ID || !l.host.Unhindered(c.Stream, &call.Lookup{Partition: c.Partition, Slot: c.Slot}) {
+		leader == 0 || leader == l.node.ID || !l.host.Unhindered(c.Stream, &call.Lookup{Partition: c.Partition, Slot: c.Slot}) {
 		submit()
 		return
 	}

@@ -16,7 +16,7 @@ const (
 	upgradeInterval = 500 * millisecond
 )
 
-// foundOutdated has the cluster begin in an earlier release's format. An operator finishes
+// foundOutdated gives the cluster an earlier release's founding, and has it run in wire.Floor. An operator finishes
 // the upgrade after a while, whatever faults are under way by then.
 func (w *world) foundOutdated(format wire.Version, after time.Duration) {
 	w.outdated = format

@@ -4,18 +4,17 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/transport"
 )
 
-// summarizeGateways gathers what nodes have heard of them. One that is outdated is refused once any format but the oldest is in use.
+// summarizeGateways gathers what nodes have heard of them. One that is outdated is refused once the format that it lacks is in use.
 func (c *Cluster) summarizeGateways(answers []Answer) {
 	for _, a := range answers {
 		for _, g := range a.Status.Gateways {
 			if !slices.ContainsFunc(c.Gateways, func(known transport.GatewayReport) bool { return known.Name == g.Name }) {
 				c.Gateways = append(c.Gateways, g)
 			}
-			c.Healthy = c.Healthy && g.Reload == "" && (!g.Outdated || a.Status.Format == wire.Oldest)
+			c.Healthy = c.Healthy && g.Reload == "" && (!g.Outdated || a.Status.Format < transport.GatewaysNeed)
 			if g.Outdated {
 				c.FinishUpgradeAt = ""
 			}
@@ -26,7 +25,7 @@ func (c *Cluster) summarizeGateways(answers []Answer) {
 func (c Cluster) gatewayTroubles() (lines []string) {
 	for _, g := range c.Gateways {
 		if g.Outdated {
-			lines = append(lines, "The gateway at "+g.Name+" runs a release that nodes refuse once their upgrade is finished")
+			lines = append(lines, "The gateway at "+g.Name+" runs a release that is too old for the nodes")
 		}
 		for _, trouble := range []string{g.Reload, g.Certificate} {
 			if trouble != "" {

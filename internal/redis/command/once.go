@@ -1,13 +1,11 @@
 package command
 
 import (
-	"bytes"
 	"encoding/binary"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/storage/once"
 	"github.com/homestead-db/homestead/internal/storage/store"
 )
@@ -71,7 +69,7 @@ func (r *Runner) runFirst(p *Program, start savepoint, digest uint64) {
 	r.twin, r.remembering = twin{wanted: true, copied: start.out}, true
 	if r.runProgram(p); r.lapsed {
 		return
-	} else if r.undeclared && r.env.Format >= sealsSince {
+	} else if r.undeclared {
 		seal, _ := p.seal()
 		digest ^= seal
 	}
@@ -100,8 +98,7 @@ func (r *Runner) runFirst(p *Program, start savepoint, digest uint64) {
 // A user's patterns are checked against the keys that a request declares. A reply that rests on others is sealed:
 // the low bits of its digest say whose it is, and no other user with patterns gets it.
 const (
-	sealsSince wire.Version = 7
-	sealMask                = 1<<24 - 1
+	sealMask = 1<<24 - 1
 
 	errSealed replyError = "NOPERM These commands have already run under this ONCE id, for another user, and used keys that they do not declare"
 )
@@ -110,12 +107,8 @@ const (
 func IsSealed(reply []byte) bool { return string(reply) == "-"+string(errSealed)+"\r\n" }
 
 // seal returns that of the program's user, and whether they have patterns.
-// A gateway of v0.7.0 sends patterns without a name. Its users' replies are not sealed, and they open any, as in that release.
 func (p *Program) seal() (seal uint64, limited bool) {
 	name, limited := p.user()
-	if limited && !bytes.HasPrefix(name, []byte(nameMark)) {
-		return 0, false
-	}
 	return xxhash.Sum64(name)&sealMask | 1, limited
 }
 

@@ -43,7 +43,6 @@ func TestALimitedUserNeitherCountsNorMovesOthersKeys(t *testing.T) {
 
 func TestALimitedUserGetsNoStoredReplyFromOthersKeys(t *testing.T) {
 	h := newHome(t)
-	h.env.Format = sealsSince
 	h.check("mset secret:{p} 7 {p}k 8", "+OK")
 	expect := func(id, user, patterns, key, want string) {
 		t.Helper()
@@ -69,22 +68,8 @@ func TestALimitedUserGetsNoStoredReplyFromOthersKeys(t *testing.T) {
 	expect("declared", "other", "{p}*", "{p}k", "*1 $1 8")
 }
 
-func TestAUsersOwnRepeatIsAnsweredThroughAGatewayThatSendsNoName(t *testing.T) {
-	h := newHome(t)
-	h.env.Format = sealsSince
-	nameless := KeyPatterns{[]byte("*")}
-	for id, attempts := range map[string][]KeyPatterns{"a": {nameless, nameless.Of("shop")}, "b": {nameless.Of("shop"), nameless}} {
-		for _, allowed := range attempts {
-			p := scripted(Atomic, "eval", string(allowed.Bind([]byte("return redis.call('incr', '"+id+"{p}')"))))
-			p.Once = []byte(id)
-			h.expect(p, "*1 :1")
-		}
-	}
-}
-
 func TestALimitedUserGetsNoOtherUsersStoredScan(t *testing.T) {
 	h := newHome(t)
-	h.env.Format = sealsSince
 	for user, want := range map[string]string{"owner": "*1 *2 …", "other": "-NOPERM…"} {
 		first, repeat := program(Atomic, "hs.scan {p} 0 match *"), program(Atomic, "hs.scan {p} 0 match *")
 		first.Once, repeat.Once = []byte(user), []byte(user)

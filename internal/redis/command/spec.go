@@ -33,10 +33,6 @@ const (
 	Guard
 	// Returns marks a write whose reply has stored data.
 	Returns
-	// Format6 marks a command that v0.6.0 cannot run, so that it is refused until the upgrade is finished.
-	Format6
-	// Format7 is the same for v0.7.0.
-	Format7
 	// Scripted marks EVAL and its kin, which may have no key.
 	Scripted
 	// Blocks marks a command that may wait for something to return; see Wait.

@@ -115,7 +115,7 @@ func (c *conn) expect(r *request) (settings bool) {
 	if spec == nil || spec.Flags&command.Write != 0 || spec.FirstKey != 1 || len(args) < 2 || len(args[1]) > command.MaxKeyBytes {
 		return false
 	}
-	if keys := c.user.Keys; c.right < access.Read && !inDo || c.wouldMoveHomes() || keys != nil && (!keys.Allow(args[1]) || !keys.Allow(r.args[1])) {
+	if keys := c.user.Keys; c.right < access.Read && !inDo || keys != nil && (!keys.Allow(args[1]) || !keys.Allow(r.args[1])) {
 		return false // a lookup counts as a visit
 	}
 	name := partition.Of(args[1])

@@ -130,7 +130,7 @@ func (c *conn) parseDoCommands(k *call.Call, words [][]byte, right access.Right)
 		case spec.Flags&command.Write != 0:
 			k.Kind = call.Write
 		}
-		if k.Program.Once != nil && c.user.Keys == nil && c.server.hasFormat(7) {
+		if k.Program.Once != nil && c.user.Keys == nil {
 			command.Sign(c.user.Name, args)
 		}
 		w.commands, words = append(w.commands, args), words[1+n:]
@@ -162,10 +162,6 @@ func (c *conn) hsMove(args [][]byte) error {
 	pin, keepPin := len(args) == 4 && is(args[3], "pin"), len(args) == 4 && is(args[3], "keeppin")
 	if len(args) > 3 && !pin && !keepPin {
 		return errSyntax
-	} else if keepPin && !c.server.hasFormat(7) {
-		return refusal("ERR KEEPPIN is off until the cluster's upgrade is finished: see `homestead status`")
-	} else if fenced && !c.server.hasFormat(7) {
-		return refusal(command.LoadLifted)
 	}
 	k := c.prepare(call.Move, partition.Of(args[1]))
 	k.Region, k.Pin, k.KeepPin, k.Fenced = region, pin, keepPin, fenced

@@ -55,7 +55,7 @@ type passedReads struct {
 
 // layoutForReads returns nil unless the connection's next reads may be passed on without calls.
 func (c *conn) layoutForReads() *topology.Layout {
-	if c.routing != nil || c.tx != nil || c.leaveLobby != nil || !c.server.hasFormat(6) || c.server.budget.Exhausted() || c.expired() != nil {
+	if c.routing != nil || c.tx != nil || c.leaveLobby != nil || c.server.budget.Exhausted() || c.expired() != nil {
 		return nil
 	}
 	return c.server.options.Backend.Layout()

@@ -9,7 +9,6 @@ import (
 
 	"github.com/homestead-db/homestead/internal/base/partition"
 	"github.com/homestead-db/homestead/internal/base/topology"
-	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/core/proxy"
 	"github.com/homestead-db/homestead/internal/redis/resp"
@@ -51,15 +50,6 @@ func TestPlainReadsArePassedOnWithoutCalls(t *testing.T) {
 	r.backend.hold()
 	p.send("GET b", "HGETALL c", "GET c", "GET a", "HS.DO b SESSION "+token+" RUN 2 GET b")
 	p.expect(`"2"`, `["f" "v"]`, "-WRONGTYPE…", "nil", `["…" ["2"]]`)
-}
-
-func TestReadsArePassedOnAsCallsUntilFormat6(t *testing.T) {
-	r := startGatewayRig(t, func(o *Options, _ *limits) { o.Format = func() wire.Version { return 5 } })
-	p := r.dial()
-	r.backend.hold()
-	p.send("GET b")
-	r.backend.answer(r.backend.take(t, 1))
-	p.expect("nil")
 }
 
 func TestAReadThatIsPassedOnFollowsAChangeOfProtocol(t *testing.T) {

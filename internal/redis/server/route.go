@@ -302,10 +302,6 @@ func (c *conn) routeExec() {
 	if tx.obstacle = c.redirectIfAlone(slot, tx.partition, tx.commands[0], !tx.writes); c.passed() {
 		tx.obstacle = errSkipped
 	}
-	// A MOVED turns all of ioredis's slots in that claim, the kept ones too. From format 7, the keeper is asked.
-	if _, kept := shard.Kept[slot]; kept && !c.isPrimary(slot) && tx.obstacle == nil && len(tx.watches)+tx.capturing == 0 && !c.server.hasFormat(7) {
-		tx.obstacle = errParted
-	}
 }
 
 // A redirection is the error MOVED.

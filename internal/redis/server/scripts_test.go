@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"testing"
 
-	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/core/founding"
 	"github.com/homestead-db/homestead/internal/redis/access"
@@ -68,19 +67,6 @@ func TestScriptsObeyRights(t *testing.T) {
 type unfoundedBackend struct{ Backend }
 
 func (unfoundedBackend) Founding() founding.ID { return 0 }
-
-func TestAProcessThatHasJustStartedDoesNotSayThatAnUpgradeIsUnfinished(t *testing.T) {
-	startRig(t, func(o *Options, _ *limits) {
-		o.Backend, o.Format = unfoundedBackend{o.Backend}, func() wire.Version { return wire.Oldest }
-	}).dial().play("XLEN x -> -TRYAGAIN…")
-}
-
-func TestScriptsStreamsAndWaitsNeedFormat6(t *testing.T) {
-	p := startRig(t, func(o *Options, _ *limits) { o.Format = func() wire.Version { return 5 } }).dial()
-	for _, request := range []string{"EVAL return 0", "EVAL_RO return 0", "XADD x * f v", "XLEN x", "BLPOP a 0", "HS.DO x RUN 2 XLEN x"} {
-		p.play(request + " -> -ERR … is off until the cluster's upgrade is finished…")
-	}
-}
 
 func TestASealedReplyStaysItsUsersWhenTheyGetPatterns(t *testing.T) {
 	const debit = "HS.DO {a} ONCE id RUN 4 EVAL return(redis.call('decr','{a}undeclared')) 1 {a} -> "

@@ -152,16 +152,6 @@ func TestAnUnwatchThatWentToAnotherNodeStrandsNobody(t *testing.T) {
 		` + setC + " -> -TRYAGAIN: …another slot…\n" + setC + " -> [OK]\n" + setBParted)
 }
 
-func TestBeforeFormat7ATransactionIsNotPassedOnToAKeptSlot(t *testing.T) {
-	r := openClusterPort(t, startRig(t, func(o *Options, _ *limits) { o.Format = func() wire.Version { return 6 } }))
-	r.backend.setLayout(true, func(topology.Shard) topology.NodeID { return 3 })
-	layout := *r.backend.Layout()
-	layout.Shards = slices.Clone(layout.Shards)
-	layout.Shards[0].Phase, layout.Shards[0].Kept = topology.Turning, map[topology.Slot]topology.Endpoint{slotB: portOf(1, 10)}
-	r.backend.layout.Store(&layout)
-	r.dialNamed("ioredis").play(setBParted)
-}
-
 func TestATransactionIsRefusedIfOnlyItsClientKnowsOfABrokenConnection(t *testing.T) {
 	nodes := startWatchRegion(t)
 	nodes[0].anyKey.dialNamed("ioredis").play("WATCH b -> OK")

@@ -119,8 +119,6 @@ type Session struct {
 	// Strong says that the token has overflowed and After may fall short, so
 	// only the home can answer a read.
 	Strong bool
-	// Undated says that no shard goes by the session's date yet, as in format 5. Its token then keeps all the entries that fit.
-	Undated bool
 
 	begun   lane.Date
 	fresh   bool // it had no token, and so has seen nothing
@@ -230,21 +228,14 @@ func (i *Issuer) appendAdvanced(b []byte, s *Session, seen lane.Cursor) []byte {
 	b = appendEntry(b, s.shard, s.Strong, now, &all)
 
 	var replaced entry
-	rest, expiredBytes := i.dropExpired(s.entries, now), 0
-	if s.Undated {
-		rest, expiredBytes = s.entries, len(s.entries)-len(rest)
-	}
-	for len(rest) > 0 {
-		expired := len(rest) <= expiredBytes
+	for rest := i.dropExpired(s.entries, now); len(rest) > 0; {
 		var e entry
 		if e, rest = cut(rest); e.shard() == s.shard {
 			replaced = e
 			continue
 		}
 		at := len(b)
-		if full := at-start+len(e)+overflowBytes > maxEntriesBytes; expired && (full || e.shard() == overflowShard) {
-			return b
-		} else if full {
+		if at-start+len(e)+overflowBytes > maxEntriesBytes {
 			return appendEntry(b, overflowShard, false, e.stamp(), &lane.Cursor{})
 		}
 		b = append(b, e...)

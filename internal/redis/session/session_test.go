@@ -269,26 +269,6 @@ func BenchmarkOpenAndIssue(b *testing.B) {
 	}
 }
 
-// Only those let a shard that has been given up refuse it.
-func TestAnUndatedSessionKeepsTheEntriesThatFit(t *testing.T) {
-	var clock time.Duration
-	issuer, token := newIssuer(t, &clock, 0), ""
-	for shard := range topology.Shard(100) {
-		clock += time.Minute
-		s := open(t, issuer, token, shard)
-		s.Undated = true
-		token = string(issuer.Issue(s, lane.Cursor{Positions: lane.Vector{7}}))
-		for earlier := shard - min(shard, 16); earlier <= shard; earlier++ {
-			if open(t, issuer, token, earlier).After[0] != 7 {
-				t.Fatalf("after shard %d, the token has dropped shard %d", shard, earlier)
-			}
-		}
-		if open(t, newIssuer(t, &clock, 0), token, 500).Strong {
-			t.Fatalf("after shard %d, old entries have made the token overflow", shard)
-		}
-	}
-}
-
 func TestASessionThatBeganOnAnUncheckedClockIsOlderThanAnyOrder(t *testing.T) {
 	issuer := newIssuer(t, nil, 0)
 	issuer.cluster.Date = func() time.Duration { return 0 }

@@ -37,7 +37,7 @@ type Config struct {
 	Serves   func(Branch) (bool, error)
 	// Claim is nil if no copy of the node could reach the bucket.
 	Claim *Claim
-	// Unencrypted, unless nil, reports that the node may yet go back to a release that reads only such objects.
+	// Unencrypted, unless nil, has objects written as v0.7.0 did. It is for the tests of reading and replacing those.
 	Unencrypted func() bool
 }
 
