@@ -27,7 +27,6 @@ type benchFlags struct {
 	seconds                   float64
 	noTravel, noPipeline      bool
 	anyNode, shareCores       bool
-	nameless                  bool
 	gateways                  []string
 	read, part, start         string
 	user, passwordFile        string
@@ -83,7 +82,6 @@ to stderr, and the last line of stdout is the report as JSON. The exit status is
 	flags.BoolVar(&o.Untagged, "untagged", false, "keep homes out of users' hash tags")
 	flags.StringVar(&f.read, "read", "", "`level` of all reads: session (every visit carries a token), bounded or strong")
 	flags.BoolVar(&f.anyNode, "any-node", false, "spread users over a region's nodes, ignoring CLUSTER SLOTS")
-	flags.BoolVar(&f.nameless, "nameless", false, "send no HELLO and no library's name, so that v0.6.0 shows its leaders")
 	flags.StringArrayVar(&f.gateways, "gateway", nil, "send a region's load through `REGION=ADDR`; repeat for every region")
 	flags.BoolVar(&f.noPipeline, "no-pipeline", false, "keep one request at a time on each connection")
 	flags.IntVar(&f.connections, "connections", 5000, "how many unpipelined connections; implies --no-pipeline")
@@ -166,7 +164,7 @@ func (f *benchFlags) applyPart(o *bench.Options) error {
 }
 
 func (f *benchFlags) applyCredentials(target *driver.Target) (err error) {
-	protocol := driver.Homestead{User: f.user, Nameless: f.nameless}
+	protocol := driver.Homestead{User: f.user}
 	if f.passwordFile != "" {
 		password, err := os.ReadFile(f.passwordFile)
 		if err != nil {

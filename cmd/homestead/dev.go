@@ -87,7 +87,7 @@ func bindNodeFlags(cmd *cobra.Command, o *dev.Options) {
 	flags.BoolVar(&o.EmulatedDisks, "emulated-disks", false, "give each node a disk of its own, in memory, that writes 500 MB/s and syncs in 0.3 ms")
 	flags.StringVar(&o.HistoryBucket, "history-bucket", "", "have followers keep old orders in the bucket at this `URL`")
 	flags.BoolVar(&o.NoClusterPorts, "no-cluster-ports", false, "give nodes no cluster ports, so that each shows cluster clients only itself")
-	flags.StringVar(&o.Binary, "binary", "", "run the nodes with this `program`, such as an earlier release; v0.6.0 needs --no-cluster-ports too (default: this one)")
+	flags.StringVar(&o.Binary, "binary", "", "run the nodes with this `program`, such as an earlier release (default: this one)")
 }
 
 func welcome(m *dev.Manifest, dir string) string {

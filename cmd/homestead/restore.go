@@ -128,10 +128,6 @@ func reportRestore(cmd *cobra.Command, r restore.Result) error {
 		err = errors.Join(err, fmt.Errorf("left %d partitions alone, such as %.64q, as they have an erasure in this cluster that the backup does not list, "+
 			"and two clusters' clocks cannot tell whether it came before that moment; if you know that it did, `homestead export --from` has their keys", r.OtherErasure, r.OtherErasureExample))
 	}
-	if r.Large > 0 {
-		err = errors.Join(err, fmt.Errorf("left %d partitions alone, such as %.64q, as they take several writes, and clients could read them half restored: "+
-			"run `homestead finish-upgrade` first, or narrow the choice with --match", r.Large, r.LargeExample))
-	}
 	if r.Exist > 0 {
 		err = errors.Join(err, fmt.Errorf("left %d partitions alone, such as %.64q, as they have some of the chosen keys, or are half restored: add --replace, or narrow the choice with --match", r.Exist, r.Example))
 	}

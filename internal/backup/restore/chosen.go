@@ -32,7 +32,6 @@ const (
 
 var (
 	errTooSlow = errors.New("the cluster does not take so large a write")
-	errNoFence = errors.New("the user takes several writes, and the cluster's format cannot keep clients away meanwhile")
 	errNoMatch = errors.New("no key of the backup matches at that moment; nothing was restored")
 
 	errOtherErasure = errors.New("the user has an erasure that the backup does not list")
@@ -86,7 +85,7 @@ func (j *job) restoreChosen(ctx context.Context, a *archive.Archive) error {
 		})
 		return cmp.Or(err, s.flush())
 	})
-	if r := &j.result; err == nil && r.Users+r.Erased+r.Exist+r.WithSends+r.Large+r.OtherErasure+r.Partial+r.Lost == 0 && !r.HadNote {
+	if r := &j.result; err == nil && r.Users+r.Erased+r.Exist+r.WithSends+r.OtherErasure+r.Partial+r.Lost == 0 && !r.HadNote {
 		return errNoMatch
 	}
 	return err
@@ -178,10 +177,7 @@ func (u *user) putStep() string {
 
 // write returns one that has some steps, and that runs only if the user has a nonce's fence, or none for zero.
 func (j *job) write(u *user, fence uint64, steps ...load.Command) load.Command {
-	if j.fences {
-		steps = slices.Insert(steps, 0, u.step(fence, command.LoadExpect, nil))
-	}
-	return once(u, steps...)
+	return once(u, slices.Insert(steps, 0, u.step(fence, command.LoadExpect, nil))...)
 }
 
 func once(u *user, steps ...load.Command) load.Command {
@@ -205,9 +201,7 @@ func (s *sender) replace(to *load.Server, u *user) error {
 		}
 		return s.settle(u, err)
 	}
-	if !s.fences && u.needsSteps() {
-		return settle(errNoFence)
-	} else if len(u.pieces(command.LoadedBytes, command.LoadedWrites)) > 1 {
+	if len(u.pieces(command.LoadedBytes, command.LoadedWrites)) > 1 {
 		if err := s.putUnkeyed(to, u); err != nil {
 			return settle(err)
 		}
@@ -217,22 +211,15 @@ func (s *sender) replace(to *load.Server, u *user) error {
 		return settle(s.replaceInSteps(to, u))
 	}
 	pieces = append(pieces, piece{}) // as there may be nothing to put
-	steps := []load.Command{u.step(mathrand.Uint64(), u.putStep(), pieces[0].effects)}
-	clearsPart := u.replaces && !s.fences // as only LoadExpect makes that all or nothing
-	if clearsPart {
-		steps = slices.Insert(steps, 0, u.step(0, command.LoadVacant, s.Pattern))
-	}
-	write := s.write(u, 0, s.afterRoom(u, steps...)...)
+	write := s.write(u, 0, s.afterRoom(u, u.step(mathrand.Uint64(), u.putStep(), pieces[0].effects))...)
 	judge := func(reply *redis.Cmd) error {
 		err := reply.Err()
-		if clearsPart && redis.HasErrorPrefix(err, command.LoadExistsCode) {
-			err = errNoFence
-		} else if leftKeys(reply) && s.fences || errors.Is(err, errTooSlow) || redis.HasErrorPrefix(err, command.LoadTooLarge) || s.Replace && redis.HasErrorPrefix(err, command.LoadFencedCode) {
+		if leftKeys(reply) || errors.Is(err, errTooSlow) || redis.HasErrorPrefix(err, command.LoadTooLarge) || s.Replace && redis.HasErrorPrefix(err, command.LoadFencedCode) {
 			err = s.replaceInSteps(to, u)
 		}
 		return settle(err)
 	}
-	if len(pieces[0].effects) <= pieceBytes || !s.fences { // without those, clients would see the steps
+	if len(pieces[0].effects) <= pieceBytes {
 		return s.send(to, u.name, write, judge)
 	}
 	s.large.Go(func() error {
@@ -306,8 +293,6 @@ func (s *sender) writeFenced(to *load.Server, u *user, nonce uint64, fence load.
 	ctx := context.WithoutCancel(s.ctx)
 	if err := s.ctx.Err(); err != nil {
 		return err
-	} else if !s.fences {
-		return errNoFence
 	} else if err := do(ctx, to, fence...).Err(); err != nil {
 		return err
 	}
@@ -359,8 +344,6 @@ func (j *job) settle(u *user, err error) (fatal error) {
 			r.WithSends, r.SendsExample = r.WithSends+1, u.name
 		case errors.Is(err, errOtherErasure):
 			r.OtherErasure, r.OtherErasureExample = r.OtherErasure+1, u.name
-		case errors.Is(err, errNoFence):
-			r.Large, r.LargeExample = r.Large+1, u.name
 		default:
 			fatal = err
 		}

@@ -21,7 +21,6 @@ import (
 	"github.com/homestead-db/homestead/internal/base/progress"
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/stream"
-	"github.com/homestead-db/homestead/internal/redis/event"
 	"github.com/homestead-db/homestead/internal/transfer/load"
 )
 
@@ -63,9 +62,6 @@ type Result struct {
 	// OtherErasure counts the users, such as OtherErasureExample, who were left alone as they may have been erased since the moment.
 	OtherErasure        int64
 	OtherErasureExample []byte
-	// Large users, such as LargeExample, were left alone as they take several writes, and the cluster's format has no fences.
-	Large        int64
-	LargeExample []byte
 	// Unfinished counts the shards that other runs of a whole restore have yet to do.
 	Unfinished int
 	// Homeless users had their homes in a region that the backup does not name.
@@ -83,18 +79,11 @@ func (r *Result) notePartial(p *archive.Partition) {
 	}
 }
 
-var (
-	errWholeTooEarly = errors.New("until the cluster's upgrade is finished, nothing keeps clients or a paused run from spoiling a whole restore; run `homestead finish-upgrade` first")
-	errSendsTooEarly = errors.New("until the cluster's upgrade is finished, a send that comes during the restore would go unnoticed; " +
-		"run `homestead finish-upgrade` first, or add --break-sends if no send touches the chosen keys")
-)
-
 // A job is one run of a restore.
 type job struct {
 	Options
 	moment  *archive.Moment
 	cluster *pull.Cluster
-	fences  bool
 	foreign bool // the backup is of another cluster
 	raised  bool // it has ordered the cluster's fence up
 	lease   *lease
@@ -121,7 +110,7 @@ func Run(ctx context.Context, a *archive.Archive, target redis.Options, o Option
 		return Result{}, fmt.Errorf("%s: %w", target.Addr, err)
 	}
 	defer cluster.Close()
-	j := &job{Options: o, cluster: cluster, fences: cluster.Format >= event.FencesSince, homes: map[string]*load.Server{}, nowMillis: cluster.Began.Time().UnixMilli()}
+	j := &job{Options: o, cluster: cluster, homes: map[string]*load.Server{}, nowMillis: cluster.Began.Time().UnixMilli()}
 	if j.near, err = load.Dial(ctx, target); err != nil {
 		return Result{}, err
 	}
@@ -130,12 +119,8 @@ func Run(ctx context.Context, a *archive.Archive, target redis.Options, o Option
 	j.foreign = !a.Same(&cluster.Origin)
 	whole := len(o.Partitions) == 0 && o.Pattern == nil
 	switch {
-	case j.fences && j.near.Format() < int(event.FencesSince):
-		err = fmt.Errorf("%s does not know the cluster's format; give a node of this release as --addr", target.Addr)
 	case whole && o.Replace:
 		err = errors.New("--replace needs --partition or --match: a whole restore only fills a new cluster")
-	case whole && !j.fences:
-		err = errWholeTooEarly
 	case whole:
 		j.dialHomes(ctx, cluster, target)
 		err = j.restoreWhole(ctx, a)
@@ -143,8 +128,6 @@ func Run(ctx context.Context, a *archive.Archive, target redis.Options, o Option
 		err = errors.New("--shards is only for a whole restore")
 	case j.foreign && !o.OtherCluster:
 		err = fmt.Errorf("the backup is of another cluster (%.64q, founding %.64q); if you mean that, add --other-cluster", a.Cluster, a.Founding)
-	case !j.fences && !o.BreakSends:
-		err = errSendsTooEarly
 	default:
 		j.dialHomes(ctx, cluster, target)
 		for _, home := range j.homes {

@@ -44,12 +44,6 @@ func idleStep(name []byte, l *lease) load.Command {
 	return (&user{name: name, Load: command.Load{ErasedAt: math.MaxInt64}, lease: l}).step(0, command.LoadPut, nil)
 }
 
-// needsSteps reports whether a user's keys take more than one write.
-func (u *user) needsSteps() bool {
-	keyed := &user{Load: command.Load{Writes: u.Writes[u.Unkeyed:]}}
-	return len(keyed.pieces(command.LoadedBytes, command.LoadedWrites)) > 1
-}
-
 // A piece is the effects of one HS.LOAD.
 type piece struct {
 	effects []byte

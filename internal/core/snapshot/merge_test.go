@@ -121,8 +121,8 @@ func TestAMergeKeepsMembersThatARestoreHasYetToGiveAKey(t *testing.T) {
 	member := store.AppendPut(nil, store.Write{Slot: partition.Slot(name), Space: store.Members, Key: []byte("12345678p1"), Value: name})
 	pending := newShard().NewPending()
 	pending.Begin(tx, partition.Slot(name))
-	program := command.Program{Commands: [][][]byte{append(words("HS.LOAD u1 1 0 put"), member)}}
-	if reply, _ := new(command.Runner).Run(&program, tx, command.Env{Partition: name, NowMillis: 1 << 40}, nil); reply[0] != '+' {
+	program := command.Program{Commands: [][][]byte{append(words("HS.LOAD u1 1 0 put"), member, []byte("9999999999999"))}}
+	if reply, _ := new(command.Runner).Run(&program, tx, command.Env{Partition: name, NowMillis: 1 << 40, Fenced: true}, nil); reply[0] != '+' {
 		t.Fatalf("the load gives %q", reply)
 	}
 	var h history

@@ -5,12 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"strconv"
 	"sync/atomic"
 	"time"
 
 	"github.com/homestead-db/homestead/internal/backup/restore"
 	"github.com/homestead-db/homestead/internal/base/progress"
+	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/transfer/load"
 )
 
@@ -69,15 +69,12 @@ type job struct {
 
 // Run checks the source, copies it, follows it if asked to, compares, and moves homes.
 func Run(ctx context.Context, o Options) (err error) {
-	if !o.Cluster.IsHomestead() || o.Cluster.Info["cluster_fingerprint"] == "" {
-		return fmt.Errorf("%s is not a node of this release of Homestead", o.Cluster.Options.Addr)
+	if !o.Cluster.IsHomestead() || o.Cluster.Format() < int(wire.Floor) {
+		return fmt.Errorf("%s is not a node of Homestead v0.8.0 or later, or its upgrade to that is unfinished", o.Cluster.Options.Addr)
 	}
 	j := &job{Options: o}
 	if err := j.eachHome(func([]byte, string) error { return nil }); err != nil {
 		return err
-	}
-	if format, _ := strconv.Atoi(o.Cluster.Info["cluster_format"]); o.Homes != "" && format < 7 {
-		return errors.New("--homes is off until the cluster's upgrade is finished, as it could remove pins: see `homestead status`")
 	}
 	if j.ledger, err = openLedger(o.State, fmt.Sprintf("%q %d %q %q", o.SourceName, o.Database, o.Cluster.Info["cluster_fingerprint"], o.Tags)); err != nil {
 		return err

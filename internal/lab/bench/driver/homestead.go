@@ -14,7 +14,7 @@ import (
 // wherever one will do, as an application would, and HS.DO for the rest.
 type Homestead struct {
 	User, Password string
-	// Nameless connections say nothing about themselves. v0.6.0 shows its leaders only to those.
+	// Nameless connections say nothing about themselves. They are for other servers, which may lack HELLO.
 	Nameless bool
 }
 
