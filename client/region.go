@@ -32,6 +32,9 @@ const (
 
 type region struct {
 	nodes []*node
+	// probeKey has its first home here, so the region can read it exactly when it
+	// is in touch with the rest of the cluster.
+	probeKey string
 }
 
 type node struct {
@@ -51,7 +54,7 @@ type node struct {
 }
 
 func newRegion(description Region, options Options) *region {
-	r := new(region)
+	r := &region{probeKey: "{" + description.Name + "/homestead-client-probe}"}
 	for _, addr := range description.Addrs {
 		r.nodes = append(r.nodes, &node{
 			region: r, quick: newPool(addr, options, poolSize), slow: newPool(addr, options, poolSize),
@@ -62,9 +65,12 @@ func newRegion(description Region, options Options) *region {
 	return r
 }
 
-// markStored has a connection mark stored errors.
+// markStored has a connection mark stored errors. If its node refuses, as those of v0.7.0 do, they settle no doubt.
 func markStored(ctx context.Context, conn *redis.Conn) error {
-	return conn.Do(ctx, "HS.CLIENT", storedCode, "ON").Err()
+	if err := conn.Do(ctx, "HS.CLIENT", storedCode, "ON").Err(); code(err) != "ERR" || turnedAway(err) {
+		return err
+	}
+	return nil
 }
 
 func forbidMoves(ctx context.Context, conn *redis.Conn) error {
@@ -157,11 +163,13 @@ func (n *node) probe(ctx context.Context) {
 	}
 }
 
-// examine asks the node for its own verdict, which every user may have.
+// examine asks the node for its own verdict, which every user may have. One of v0.7.0 gives none, and must serve a read.
 func (n *node) examine(ctx context.Context) (down, passesOn bool) {
 	verdict, err := n.probes.Info(ctx, "serving").Result()
-	if err != nil {
-		return retryable(err), false
+	if strings.Contains(verdict, "serving:") {
+		return strings.Contains(verdict, "serving_anywhere:0"), strings.Contains(verdict, "serving:0")
+	} else if key := n.region.probeKey; err == nil || !retryable(err) {
+		err = n.probes.Do(ctx, "HS.DO", key, "READ", "bounded", "RUN", 2, "EXISTS", key).Err()
 	}
-	return strings.Contains(verdict, "serving_anywhere:0"), strings.Contains(verdict, "serving:0")
+	return err != nil && retryable(err), false
 }

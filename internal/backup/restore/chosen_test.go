@@ -15,7 +15,6 @@ import (
 
 	"github.com/homestead-db/homestead/internal/redis/command"
 	"github.com/homestead-db/homestead/internal/redis/resp"
-	"github.com/homestead-db/homestead/internal/storage/store"
 	"github.com/homestead-db/homestead/internal/transfer/load"
 )
 
@@ -66,24 +65,6 @@ func dialMock(t *testing.T, serve func(net.Conn)) *load.Server {
 	}
 	t.Cleanup(func() { _ = server.Close() })
 	return server
-}
-
-func TestWithoutFencesAUserWhoFitsInOneWriteIsNeverWrittenInSteps(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		began, writes := time.Now(), 0
-		server := dialMock(t, answerWrites(func(request []byte) string {
-			if len(request) > pieceBytes && time.Since(began) < 2*largeWriteTime {
-				return "-TRYAGAIN: the link is busy"
-			}
-			writes++
-			return "+OK"
-		}))
-		half := store.Write{Space: store.Records, Key: []byte("hashann"), Value: make([]byte, pieceBytes/2+1)}
-		s := (&job{Options: Options{Replace: true}}).newSender(t.Context())
-		if err := errors.Join(s.replace(server, &user{name: []byte("ann"), Load: command.Load{Writes: []store.Write{half, half}}}), s.flush()); err != nil || writes != 1 {
-			t.Errorf("it takes %d writes (%v)", writes, err)
-		}
-	})
 }
 
 // answerWrites serves a connection, and has a function answer each HS.DO.

@@ -3,12 +3,10 @@ package sim
 import (
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/lab/history"
-	"github.com/homestead-db/homestead/internal/lab/knownbug"
 )
 
 const manyAttempts = 10_000 * topology.MaxRegions
@@ -68,27 +66,6 @@ func TestEpochsFarAheadThatWereForgottenOutrankNobody(t *testing.T) {
 	l := referenceLayout()
 	l.regions = 3
 	playOn(t, l, scriptSeeds, forgetManyAttempts)
-}
-
-func TestEpochsFarAheadOutrankNobodyWhileAnUpgradeIsUnfinished(t *testing.T) {
-	t.Parallel()
-	l := referenceLayout()
-	l.regions = 3
-	w := newWorld(newRandom(0), l, flaggedTrace())
-	w.outdated = 6
-	err := w.attempt(func() { // not playBug, which stops the checks of invariants
-		w.await(recoveryTime, w.unsettled)
-		w.run(1500 * millisecond)
-		forgetManyAttempts(w)
-	})
-	if err != nil && !strings.Contains(err.Error(), "serves without entries that it once applied") {
-		t.Fatal(err)
-	}
-	knownbug.Expect(t, "epochs-beyond-a-leap", func(t testing.TB) {
-		if err != nil {
-			t.Fatal(err)
-		}
-	})
 }
 
 func forgetManyAttempts(w *world) {

@@ -33,6 +33,8 @@ const (
 	Guard
 	// Returns marks a write whose reply has stored data.
 	Returns
+	// NotPlain marks a read of one key that needs a transaction all the same: see Spec.Plain.
+	NotPlain
 	// Scripted marks EVAL and its kin, which may have no key.
 	Scripted
 	// Blocks marks a command that may wait for something to return; see Wait.

@@ -4,7 +4,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/homestead-db/homestead/internal/base/wire"
+	"github.com/homestead-db/homestead/internal/base/budget"
 
 	"github.com/homestead-db/homestead/internal/redis/command"
 )
@@ -44,8 +44,6 @@ func TestAPartitionIsNotNamedByAnOversizedKey(t *testing.T) {
 }
 
 func TestARefusalIsNoMistakeInATransaction(t *testing.T) {
-	r := startRig(t, func(o *Options, _ *limits) {
-		o.Backend, o.Format = unfoundedBackend{o.Backend}, func() wire.Version { return wire.Oldest }
-	})
-	r.dial().play(multi("SET k v", "EVAL return 1 k") + " -> -TRYAGAIN: …founding…")
+	r := startRig(t, func(o *Options, _ *limits) { o.Budget = budget.New(0) })
+	r.dial().play(multi("SET k v", "SET k "+strings.Repeat("v", budget.AllowanceBytes)) + " -> -TRYAGAIN: …")
 }

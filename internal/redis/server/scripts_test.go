@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"github.com/homestead-db/homestead/internal/core/call"
-	"github.com/homestead-db/homestead/internal/core/founding"
 	"github.com/homestead-db/homestead/internal/redis/access"
 )
 
@@ -63,10 +62,6 @@ func TestScriptsObeyRights(t *testing.T) {
 		EVAL_RO return(redis.call('exists',KEYS[1])) 1 n -> 0
 		SCRIPT FLUSH -> -NOPERM…`)
 }
-
-type unfoundedBackend struct{ Backend }
-
-func (unfoundedBackend) Founding() founding.ID { return 0 }
 
 func TestASealedReplyStaysItsUsersWhenTheyGetPatterns(t *testing.T) {
 	const debit = "HS.DO {a} ONCE id RUN 4 EVAL return(redis.call('decr','{a}undeclared')) 1 {a} -> "
