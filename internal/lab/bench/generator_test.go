@@ -25,10 +25,11 @@ import (
 )
 
 var (
-	generatorRate    = flag.Float64("rate", 3_300_000, "BenchmarkGenerator's operations a second, over all parts")
-	generatorParts   = flag.Int("parts", 1, "BenchmarkGenerator runs one of this many parts, to fit a small host")
-	generatorSeconds = flag.Float64("seconds", 10, "how long BenchmarkGenerator measures")
-	mockProcess      = flag.Bool("mock", false, "be BenchmarkGenerator's store")
+	generatorRate        = flag.Float64("rate", 3_300_000, "BenchmarkGenerator's operations a second, over all parts")
+	generatorParts       = flag.Int("parts", 1, "BenchmarkGenerator runs one of this many parts, to fit a small host")
+	generatorSeconds     = flag.Float64("seconds", 10, "how long BenchmarkGenerator measures")
+	generatorConnections = flag.Int("connections", 0, "how many unpipelined connections BenchmarkGenerator uses, if any")
+	mockProcess          = flag.Bool("mock", false, "be BenchmarkGenerator's store")
 )
 
 // BenchmarkGenerator gives the generator's own cost, with the reference workload and
@@ -47,7 +48,7 @@ func BenchmarkGenerator(b *testing.B) {
 	}
 	b.Cleanup(func() { _ = mock.Wait() })
 	o := Options{
-		Workload: workload.Reference(), Rate: *generatorRate, Warmup: 5 * time.Second,
+		Workload: workload.Reference(), Rate: *generatorRate, Warmup: 5 * time.Second, Unpipelined: *generatorConnections,
 		Target: driver.Target{Protocol: driver.Homestead{}, FollowSlots: true},
 		Part:   results.Part{Count: *generatorParts}, Servers: mockServers{pid: mock.Process.Pid},
 	}
