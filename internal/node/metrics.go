@@ -159,7 +159,7 @@ func (m metrics) collectCells(s scrape, now status.Node) {
 }
 
 func (m metrics) collectEvents(s scrape) {
-	for stage, times := 0, m.host.StageTimes(); stage < len(times); stage++ {
+	for stage, times := 0, &m.host.StageTimes().Stages; stage < len(times); stage++ {
 		s.histogram("write_stage_seconds", "Time that writes spent in each stage.", &times[stage], "stage", stages.Stage(stage).String())
 	}
 	var sum cell.Counters

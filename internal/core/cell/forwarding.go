@@ -153,7 +153,7 @@ func (f forwarding) Run(m *call.ForwardRequest, hash uint64, now time.Duration) 
 		return false // the lane will show that the tenure has ended
 	}
 	if m.Request.Kind == call.Write {
-		f.stopwatch.Ordered(m.Expiry.Time - call.CellTimeout)
+		f.stopwatch.Ordered(m.Lane, m.Expiry.Time-call.CellTimeout)
 	}
 	return s.Run(m, hash, now)
 }

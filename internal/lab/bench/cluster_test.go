@@ -67,6 +67,12 @@ func TestSlowHardwareDelaysWrites(t *testing.T) {
 			if p50 := report.Writes.P50; p50 < slowMillis {
 				t.Errorf("half of the writes took %v ms or less", p50)
 			}
+			if len(report.WriteWaits) != 3 {
+				t.Fatalf("writes were not traced in both regions: %+v", report.WriteWaits)
+			}
+			if slowest := report.WriteWaits[0].Slowest; slowest["partner_commit"] < slowMillis || min(slowest["way_out"], slowest["way_back"]) < 0 || slowest["whole"] < slowest["partner_commit"] {
+				t.Errorf("the delay does not show in the slowest writes: %v", slowest)
+			}
 			spreads := report.Stages[0].Spreads
 			for _, stage := range []string{"home_commit", "abroad", "partner_commit"} {
 				if spreads[stage].Mean < slowMillis {

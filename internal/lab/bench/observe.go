@@ -36,6 +36,7 @@ func (r *run) observe(ctx context.Context) error {
 	watching.Go(func() { r.observeSteal(ctx) })
 	if r.Servers != nil && r.leads() {
 		watching.Go(func() { r.observeServers(ctx) })
+		watching.Go(func() { r.observeWrites(ctx) })
 	}
 	err := r.sleepUntil(ctx, r.timeline.end())
 	r.recording.GeneratorCPUSeconds = (ownCPUTime() - before).Seconds()

@@ -106,6 +106,16 @@ var direct = &http.Client{Transport: &http.Transport{IdleConnTimeout: 5 * time.S
 
 // Get fetches a page from the node's HTTP port. If that refuses, the error is what it said.
 func (n ManifestNode) Get(ctx context.Context, path string) ([]byte, error) {
+	body, err := n.Open(ctx, path)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = body.Close() }()
+	return io.ReadAll(io.LimitReader(body, maxPageBytes))
+}
+
+// Open is Get for a page that is read as it comes.
+func (n ManifestNode) Open(ctx context.Context, path string) (io.ReadCloser, error) {
 	if n.HTTP == "" {
 		return nil, fmt.Errorf("%s has no http address", n.Name)
 	}
@@ -117,12 +127,15 @@ func (n ManifestNode) Get(ctx context.Context, path string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	defer func() { _ = response.Body.Close() }()
-	page, err := io.ReadAll(io.LimitReader(response.Body, maxPageBytes))
-	if err == nil && response.StatusCode != http.StatusOK {
-		return nil, errors.New(strings.TrimSpace(string(page[:min(len(page), logTailBytes)])))
+	if response.StatusCode == http.StatusOK {
+		return response.Body, nil
 	}
-	return page, err
+	defer func() { _ = response.Body.Close() }()
+	reason, err := io.ReadAll(io.LimitReader(response.Body, logTailBytes))
+	if err != nil {
+		return nil, err
+	}
+	return nil, errors.New(strings.TrimSpace(string(reason)))
 }
 
 // CheckReady asks nodes whether they are ready. It gives the reasons of all that

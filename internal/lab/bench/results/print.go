@@ -28,6 +28,7 @@ func (r *Report) Text() string {
 	r.printEvents(&text)
 	r.printWork(&text)
 	r.printStages(&text)
+	r.printWriteWaits(&text)
 	r.printCosts(&text)
 	for _, failure := range r.Failures {
 		text.line("FAIL: %s", failure)

@@ -142,10 +142,11 @@ type Recording struct {
 	Stolen []float64 `json:"stolen_s,omitempty"`
 
 	// One generator of a run watches the servers, and fills these in.
-	Usage      []Usage    `json:"usage,omitempty"` // at the end of each second
-	Totals     Totals     `json:"server_totals,omitempty"`
-	Timings    Timings    `json:"server_timings,omitempty"`
-	Recoveries []Recovery `json:"recoveries,omitempty"`
+	Usage      []Usage      `json:"usage,omitempty"` // at the end of each second
+	Totals     Totals       `json:"server_totals,omitempty"`
+	Timings    Timings      `json:"server_timings,omitempty"`
+	WriteWaits []WriteWaits `json:"write_waits,omitempty"`
+	Recoveries []Recovery   `json:"recoveries,omitempty"`
 }
 
 func (r *Recording) group(condition Condition) *Group {
@@ -257,6 +258,7 @@ func (r *Recording) Merge(other *Recording) error {
 	r.GeneratorCPUSeconds += other.GeneratorCPUSeconds
 	if other.Usage != nil || other.Recoveries != nil {
 		r.Usage, r.Totals, r.Timings, r.Recoveries = other.Usage, other.Totals, other.Timings, other.Recoveries
+		r.WriteWaits = other.WriteWaits
 	}
 	return nil
 }

@@ -33,16 +33,17 @@ type Report struct {
 	Stolen         *Stolen `json:"stolen,omitempty"` // absent if the kernel does not say
 
 	// These are absent if the servers could not be observed.
-	ServerCores      float64  `json:"server_cores,omitempty"`
-	OpsPerCoreSecond float64  `json:"ops_per_core_second,omitempty"`
-	PeakRSSBytes     int64    `json:"peak_rss_bytes,omitempty"`
-	PeakNodeRSSBytes int64    `json:"peak_node_rss_bytes,omitempty"`
-	MovesPerTrip     *float64 `json:"moves_per_trip,omitempty"`
-	HopsPerWrite     *float64 `json:"hops_per_write,omitempty"`
-	ServerTotals     Totals   `json:"server_totals,omitempty"`
-	PerOperation     Totals   `json:"per_operation,omitempty"`
-	PerWrite         Totals   `json:"per_write,omitempty"`
-	Stages           []Stages `json:"stages,omitempty"`
+	ServerCores      float64      `json:"server_cores,omitempty"`
+	OpsPerCoreSecond float64      `json:"ops_per_core_second,omitempty"`
+	PeakRSSBytes     int64        `json:"peak_rss_bytes,omitempty"`
+	PeakNodeRSSBytes int64        `json:"peak_node_rss_bytes,omitempty"`
+	MovesPerTrip     *float64     `json:"moves_per_trip,omitempty"`
+	HopsPerWrite     *float64     `json:"hops_per_write,omitempty"`
+	ServerTotals     Totals       `json:"server_totals,omitempty"`
+	PerOperation     Totals       `json:"per_operation,omitempty"`
+	PerWrite         Totals       `json:"per_write,omitempty"`
+	Stages           []Stages     `json:"stages,omitempty"`
+	WriteWaits       []WriteWaits `json:"write_waits,omitempty"`
 
 	Series []Point `json:"series"`
 }
@@ -208,7 +209,7 @@ func (r *Recording) reportServers(report *Report) {
 		report.PeakNodeRSSBytes = max(report.PeakNodeRSSBytes, usage.NodeRSSBytes)
 		last = usage
 	}
-	report.Stages = r.Timings.stages(r.Workload.Regions, report.Seconds)
+	report.Stages, report.WriteWaits = r.Timings.stages(r.Workload.Regions, report.Seconds), r.WriteWaits
 	if last.Unseen {
 		return
 	}

@@ -5,7 +5,6 @@ import (
 	"maps"
 	"math"
 	"slices"
-	"strings"
 )
 
 // Durations is one of the histograms that a server keeps.
@@ -133,13 +132,7 @@ func (r *Report) printStages(p *page) {
 	if len(r.Stages) == 0 {
 		return
 	}
-	row := func(label string, cell func(Stages) string) {
-		var cells strings.Builder
-		for _, s := range r.Stages {
-			fmt.Fprintf(&cells, " %12s", cell(s))
-		}
-		p.line("%-28s%s", label, cells.String())
-	}
+	row := func(label string, cell func(Stages) string) { printColumns(p, label, r.Stages, cell) }
 	all := r.Stages[0].Spreads
 	row("mean / p99 ms, timed in", func(s Stages) string { return s.Region })
 	for _, stage := range stageRows {
