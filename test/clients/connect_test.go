@@ -25,11 +25,14 @@ var installed = os.Getenv("HOMESTEAD_TEST_CLIENTS")
 // programs that send nothing but transactions.
 const tunedVariable = "HOMESTEAD_TEST_TUNED"
 
+// pollingVariable, if set, has go-redis and rueidis ask for the slot map each second, as the manual advises.
+const pollingVariable = "HOMESTEAD_TEST_POLLING"
+
 // withRestarts says that a standalone client's only node will be down for a while.
 const withRestarts = "HOMESTEAD_TEST_RESTARTS=1"
 
 func connectGoRedis(t *testing.T, addr string, cluster bool) redis.UniversalClient {
-	if cluster && os.Getenv(tunedVariable) != "" {
+	if cluster && os.Getenv(tunedVariable)+os.Getenv(pollingVariable) != "" {
 		client := redis.NewClusterClient(&redis.ClusterOptions{Addrs: []string{addr}, ClusterStateReloadInterval: time.Second})
 		t.Cleanup(func() { _ = client.Close() })
 		return client
@@ -40,7 +43,11 @@ func connectGoRedis(t *testing.T, addr string, cluster bool) redis.UniversalClie
 }
 
 func connectRueidis(t *testing.T, addr string, cluster bool) rueidis.Client {
-	client, err := rueidis.NewClient(rueidis.ClientOption{InitAddress: []string{addr}, ForceSingleClient: !cluster})
+	options := rueidis.ClientOption{InitAddress: []string{addr}, ForceSingleClient: !cluster}
+	if os.Getenv(pollingVariable) != "" {
+		options.ClusterOption.ShardsRefreshInterval = time.Second
+	}
+	client, err := rueidis.NewClient(options)
 	must(t, err)
 	t.Cleanup(client.Close)
 	return client

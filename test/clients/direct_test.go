@@ -16,9 +16,11 @@ import (
 	"github.com/homestead-db/homestead/internal/lab/dev/devtest"
 )
 
-// A node is added, and takes leads from nodes that stay up. So no connection fails, and only MOVED tells the clients.
+// A node is added, and takes leads from nodes that stay up. So no connection fails, and only MOVED tells the Node.js
+// clients. The Go clients get none, and ask by themselves.
 func TestClusterClientsGoStraightToLeaders(t *testing.T) {
 	const requests, catchUpTime = 200, 15 * time.Second
+	t.Setenv(pollingVariable, "1")
 	cluster := devtest.Start(t, dev.Options{})
 	region := cluster.Manifest().Regions[2]
 	must(t, cluster.Fault("spawn", region))

@@ -12,6 +12,8 @@ type Layout struct {
 	Serial uint64
 	// Direct says that all the region's nodes have a cluster port, so that slot maps can name the primaries.
 	Direct bool
+	// Drained says that this node has no replicas, and is given none. So no map names it until an operator adds it.
+	Drained bool
 	Shards []ShardLayout
 	// Running has the cluster port of each node that is up, whether or not it leads. One that is taken for down stays
 	// for a while, as it may only have stalled.
@@ -24,7 +26,7 @@ type Layout struct {
 
 // Equal reports whether two differ in no more than their Serial.
 func (l *Layout) Equal(m *Layout) bool {
-	return l.Direct == m.Direct && l.Orphaned == m.Orphaned && slices.Equal(l.Running, m.Running) &&
+	return l.Direct == m.Direct && l.Drained == m.Drained && l.Orphaned == m.Orphaned && slices.Equal(l.Running, m.Running) &&
 		slices.Equal(l.AnyKeyPorts, m.AnyKeyPorts) && slices.EqualFunc(l.Shards, m.Shards, ShardLayout.Equal)
 }
 

@@ -69,7 +69,8 @@ func (d *Directory) publishLayout(now time.Duration) {
 	}
 	failed := d.failedWatchers()
 	next, keepers := &topology.Layout{Serial: old.Serial + 1, Direct: d.direct()}, d.keepers()
-	next.Running = d.running(now)
+	self := l.record.node(d.Self.ID)
+	next.Running, next.Drained = d.running(now), (self == nil || !self.Active) && !l.record.Places(d.Self.ID)
 	for _, n := range l.record.Nodes {
 		if port := d.anyKeyPort(n.ID); port.Addr != "" {
 			next.AnyKeyPorts = append(next.AnyKeyPorts, port)

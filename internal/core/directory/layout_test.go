@@ -262,3 +262,27 @@ func TestALayoutHasEachNodesPortForEveryKey(t *testing.T) {
 		}
 	}
 }
+
+func TestANodeIsDrainedOnlyOnceNoMapCanNameIt(t *testing.T) {
+	c := newPortedCrowd(t)
+	m := c.members[0]
+	drainedAfter := func(change func(*Record)) bool {
+		record := m.local().clone()
+		change(record)
+		m.records[m.Self.Region] = record
+		m.tickLayout(c.now)
+		return m.Layout().Drained
+	}
+	if drainedAfter(func(r *Record) { r.node(1).Active = false }) {
+		t.Error("it still has replicas, and so may lead")
+	}
+	if !drainedAfter(func(r *Record) {
+		elsewhere := r.Cells[slices.IndexFunc(r.Cells, func(p Placement) bool { return !slices.Contains(p.Holders(), 1) })]
+		r.Cells = slices.Repeat([]Placement{elsewhere}, len(r.Cells))
+	}) {
+		t.Error("it has given up all its replicas")
+	}
+	if drainedAfter(func(r *Record) { r.node(1).Active = true }) {
+		t.Error("it has been added again")
+	}
+}

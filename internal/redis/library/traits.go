@@ -41,6 +41,8 @@ const (
 	PinsTransactions
 	// ForgetsWatches sends a transaction on a new connection if the one with its WATCH has ended, in either mode.
 	ForgetsWatches
+	// PollsMap asks for its slot map again at least once a minute while it is in use.
+	PollsMap
 	// SendsUnawaited lets one caller send a request before the last has its reply, and so by another route.
 	SendsUnawaited
 	// ResendsInPlace sends a redirected request again before its caller's next, unless it was part of a pipeline.
@@ -61,7 +63,7 @@ const (
 // libraries has the traits of each, by the start of its name. Those of Jedis, Lettuce, StackExchange.Redis and
 // valkey-glide have not been tested.
 var libraries = map[string]Traits{
-	"go-redis":   ReadsBeforeWriting | HeedsCachingRefusal | PinsTransactions,
+	"go-redis":   ReadsBeforeWriting | HeedsCachingRefusal | PinsTransactions | PollsMap,
 	"redis-py":   Waits | SendsInTurns | ReadsBeforeWriting | ClosesTogether,
 	"jedis":      Waits | SendsInTurns | PinsTransactions,
 	"ioredis":    Patient | ResendsOnlyUnanswered | LosesRepliesAtReset | PrefixesSomeKeys | RoutesKnownCommands | SendsUnawaited | ResendsInPlace | ForgetsWatches,

@@ -460,7 +460,7 @@ func TestAnOldCallOnASharedConnectionCostsANewOneNothing(t *testing.T) {
 
 func TestAWaitInVainForARedirectCountsAgainstTheRequest(t *testing.T) {
 	r := startRoutedRig(t, func(l *limits) { l.roomTimeout = time.Hour })
-	p := r.dial()
+	p := r.dialNamed("node-redis")
 	r.backend.hold()
 	p.send("INCR b", "INCR c")
 	calls := r.backend.take(t, 2)

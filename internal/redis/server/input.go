@@ -75,9 +75,6 @@ func (w *workspace) release() {
 
 // readRequests runs requests until no more have arrived, or the connection is stopped.
 func (c *conn) readRequests() {
-	if c.routing != nil {
-		c.routing.pipeline.Resume(c.now)
-	}
 	for !c.stopped.Load() {
 		if c.backlog.deep || c.backlog.bytes > 0 {
 			c.noticeCut()
@@ -102,9 +99,6 @@ func (c *conn) readRequests() {
 			c.catchUp(resumedAt)
 			if r := c.routing; r != nil && r.skipped.Has(r.readBytes) && len(c.input)+c.socket.Unread() == 0 {
 				r.skipped = redirect.Skipped{} // as its client is held up no more
-			}
-			if r := c.routing; r != nil && r.pipeline.HasTargets() && c.skipper == nil && len(c.input)+c.socket.Unread() == 0 {
-				r.pipeline.Rest()
 			}
 			return
 		default:

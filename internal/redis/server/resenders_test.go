@@ -10,21 +10,6 @@ import (
 	"github.com/homestead-db/homestead/internal/lab/knownbug"
 )
 
-// The transcript is that of its full-duplex mode, which resends a redirected request while its caller follows the new map.
-func TestGoRedisKeepsTheOrderOfUnawaitedWrites(t *testing.T) {
-	old, next := startPrimaries(t, 0)
-	old.dialNamed("go-redis").play("SET c first -> " + movedC)
-	p := next.dialNamed("go-redis")
-	p.play("SET c second -> OK\nSET c first -> …")
-	p.send("GET c")
-	got := p.receive().String()
-	knownbug.Expect(t, "go-redis-async-writes-are-reordered", func(t testing.TB) {
-		if got != `"second"` {
-			t.Errorf("the key ends as %s", got)
-		}
-	})
-}
-
 func TestTheEndOfAConnectionsLifetimeRepeatsNoWrite(t *testing.T) {
 	r := startRig(t, nil)
 	client, err := rueidis.NewClient(rueidis.ClientOption{

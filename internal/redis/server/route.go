@@ -10,21 +10,20 @@ import (
 	"github.com/homestead-db/homestead/internal/redis/command"
 	"github.com/homestead-db/homestead/internal/redis/library"
 	"github.com/homestead-db/homestead/internal/redis/redirect"
-	"github.com/homestead-db/homestead/internal/redis/resp"
 	"github.com/homestead-db/homestead/internal/redis/slotmap"
 )
 
 // Only slot maps name the cluster port, so a client there routes by slot. A command on several slots would pass
 // its neighbours, which went to other nodes, and so gets CROSSSLOT.
 //
-// A request for a shard that another node leads could simply be passed on, but then its client would never ask for
-// a new map. MOVED makes it ask. The client also sends that request again, perhaps behind later ones, and from then
-// on sends the shard's requests to the other node, perhaps amid a transaction. So:
+// A request for a shard that another node leads is passed on. That keeps its order, but gives its client no cause to
+// ask for a new map. MOVED does, but the client sends that request again, perhaps behind later ones. One that awaits its
+// pipelines does so only at their end, which nothing on the wire marks. So it takes the hop until it next asks by
+// itself, unless its node has been drained. A client that SendsUnawaited sends the request again at once, and from then
+// on sends the shard's requests to the other node, perhaps amid a transaction. So for it:
 //
-//   - Now and then a request gets MOVED, if no other for its partition is near it, and its pipeline seems to have
-//     arrived whole. The rest are passed on.
-//   - Whatever still follows it for its slot gets MOVED too, if the client awaits its pipelines. Otherwise it waits
-//     here until the redirected one has run: see package redirect.
+//   - Now and then a request gets MOVED, if no other for its partition is near it. The rest are passed on.
+//   - Whatever still follows it for its slot waits here until the redirected one has run: see package redirect.
 //   - A WATCH begins only at the primary, and maps name that node for its slot until the transaction has ended.
 //   - A new primary lets a connection's first request wait, for those that the old one is still passing on.
 //
@@ -66,18 +65,19 @@ const (
 	errCrossSlots refusal = "CROSSSLOT Keys in request don't hash to the same slot"
 	errUnrouted   refusal = "ERR ioredis sends HS.DO to any node, where it could change places with other commands: " +
 		"send FCALL hs.do 1 key ... in place of HS.DO key ..."
-	errPassed    refusal = tryAgain + "this request was redirected, and later ones have run before it"
-	errSkipped   refusal = tryAgain + causeSkipped
-	errQueued    refusal = tryAgain + "this slot has moved, and earlier requests for it are still waiting at another node"
-	errUndrained refusal = tryAgain + "another node may have earlier requests for this slot, and has not said so in time"
-	errOrphaned  refusal = tryAgain + "a node has failed, and this transaction's WATCH may have been there"
+	errPassed     refusal = tryAgain + "this request was redirected, and later ones have run before it"
+	errSkipped    refusal = tryAgain + causeSkipped
+	errQueued     refusal = tryAgain + "this slot has moved, and earlier requests for it are still waiting at another node"
+	errUndrained  refusal = tryAgain + "another node may have earlier requests for this slot, and has not said so in time"
+	errMovedWatch refusal = tryAgain + "the transaction's WATCH was redirected"
+	errOrphaned   refusal = tryAgain + "a node has failed, and this transaction's WATCH may have been there"
 )
 
 // routing is the state of a connection to the cluster port.
 type routing struct {
-	// pipeline has its redirects if its client awaits its pipelines, and otherwise moves does.
-	pipeline redirect.Pipeline
-	moves    []move // oldest first
+	// sentTo is where a drained node sends all its requests, if its client awaits its pipelines.
+	sentTo string
+	moves  []move // oldest first
 	// strictUntil is when the latest of them has had time to arrive.
 	strictUntil time.Duration
 	// waited is by shard. The next agedBytes of its input came before the latest such wait, which began at the layout
@@ -149,7 +149,7 @@ func (c *conn) shardLayout(slot topology.Slot) (*topology.Layout, *topology.Shar
 func (c *conn) belongsHere(slot topology.Slot) bool {
 	_, shard := c.shardLayout(slot)
 	return shard.PrimaryOf(slot).Node == c.server.options.Self.ID && !c.awaitsOthers(slot, shard) && c.now >= c.routing.strictUntil &&
-		c.routing.pipeline.Target(slot) == "" && !c.routing.skipped.Has(c.routing.begunBytes) &&
+		c.routing.sentTo == "" && !c.routing.skipped.Has(c.routing.begunBytes) &&
 		(!c.server.turns.redirects.HasCopy(slot) || !c.has(library.SendsUnawaited))
 }
 
@@ -209,8 +209,8 @@ func (c *conn) routeSlot(slot topology.Slot, name []byte, spec *command.Spec, ar
 	if c.setRouteDeadline(); !c.isPrimary(slot) {
 		c.routing.strays++
 	}
-	if addr := c.liveTarget(slot); addr != "" {
-		return c.moved(slot, addr)
+	if !c.has(library.SendsUnawaited) {
+		return c.routeAwaited(slot, watches)
 	}
 	if err := c.followRedirect(slot); err != nil {
 		return err
@@ -220,15 +220,8 @@ func (c *conn) routeSlot(slot topology.Slot, name []byte, spec *command.Spec, ar
 	}
 	r, tx, pins := c.routing, c.tx, c.has(library.PinsTransactions)
 	// Other callers' requests may share the connection with a WATCH, and are none of its business.
-	beside := tx != nil && r.keeps && r.kept != slot && !tx.open && c.has(library.SendsUnawaited)
-	switch {
-	case watches && pins, !watches && tx != nil && tx.partition != nil && !beside:
-		return nil
-	case c.has(library.ClosesTogether): // which every fifth MOVED makes it do
-		if watches {
-			c.server.turns.watched.Store(true)
-			c.keepSlot(slot) // in case its map is from a node of v0.7.0, and names the primaries
-		}
+	beside := tx != nil && r.keeps && r.kept != slot && !tx.open
+	if watches && pins || !watches && tx != nil && tx.partition != nil && !beside {
 		return nil
 	}
 	if err := c.redirectAgain(slot); err != nil {
@@ -237,14 +230,35 @@ func (c *conn) routeSlot(slot topology.Slot, name []byte, spec *command.Spec, ar
 	switch {
 	case watches:
 		return c.routeWatch(slot)
-	case c.inMulti() && !pins && !c.has(library.SendsUnawaited):
-		return c.redirect(slot)
 	case tx != nil && (!beside || !c.isPrimary(r.kept)): // which it is not if this node has been taken for down
 		return nil
-	case spec.Flags&command.Blocks != 0 && c.has(library.SendsUnawaited): // or the write that it waits for would wait for it
+	case spec.Flags&command.Blocks != 0: // or the write that it waits for would wait for it
 		return nil
 	}
 	return c.redirectIfAlone(slot, name, args, spec.Flags&command.Write == 0 && (spec.Name != "hs.do" || !mayWrite(args)))
+}
+
+// routeAwaited is for a client that awaits its pipelines. Most ask for a map only after a failure, and only of the nodes
+// that they know, so they would be stranded if those were all replaced. So a drained node sends them away. That keeps
+// their order, since it runs none of the connection's later requests, and sends them all to one node, wherever leads go.
+func (c *conn) routeAwaited(slot topology.Slot, watches bool) error {
+	r := c.routing
+	if layout, _ := c.shardLayout(slot); !layout.Drained || c.has(library.PollsMap) || c.has(library.ClosesTogether) {
+		r.sentTo = ""
+	} else if to, ok := c.elsewhere(slot); ok && r.sentTo == "" && c.tx == nil && !watches {
+		r.sentTo = to.Addr
+	}
+	if r.sentTo != "" {
+		if watches {
+			c.transaction().obstacle = errMovedWatch
+		}
+		return c.moved(slot, r.sentTo)
+	}
+	if watches && !c.has(library.PinsTransactions) { // so it may route each step by its map
+		c.server.turns.watched.Store(true)
+		c.keepSlot(slot)
+	}
+	return nil
 }
 
 // setRouteDeadline bounds the waits of the request in hand. A bulk load is slowed instead, for as long as a drain can take.
@@ -326,11 +340,7 @@ func (c *conn) redirect(slot topology.Slot) error {
 }
 
 func (c *conn) redirectTo(slot topology.Slot, to topology.Endpoint) error {
-	r, reply, until := c.routing, c.moved(slot, to.Addr), c.now+c.server.limits.passingTime
-	if !c.has(library.SendsUnawaited) {
-		r.pipeline.Add(slot, to.Addr, until)
-		return reply
-	}
+	r, reply := c.routing, c.moved(slot, to.Addr)
 	excess := len(r.moves) + 1 - maxMoves
 	r.moves = slices.DeleteFunc(r.moves, func(old move) (dropped bool) {
 		if dropped = old.slot == slot || excess > 0 && (old.id == 0 || c.now-old.at >= redirect.Memory); dropped {
@@ -338,19 +348,8 @@ func (c *conn) redirectTo(slot topology.Slot, to topology.Endpoint) error {
 		}
 		return dropped
 	})
-	r.moves, r.strictUntil = append(r.moves, move{slot: slot, reply: reply, at: c.now}), until
+	r.moves, r.strictUntil = append(r.moves, move{slot: slot, reply: reply, at: c.now}), c.now+c.server.limits.passingTime
 	return reply
-}
-
-// liveTarget returns where the pipeline's requests for a slot must go. A node that has long been down no longer counts,
-// as a connection that many callers share may never come to the end of a pipeline.
-func (c *conn) liveTarget(slot topology.Slot) string {
-	addr := c.routing.pipeline.Target(slot)
-	if addr == "" || slices.ContainsFunc(c.server.options.Backend.Layout().Running, func(e topology.Endpoint) bool { return e.Addr == addr }) {
-		return addr
-	}
-	c.routing.pipeline.Forget(addr)
-	return ""
 }
 
 func (c *conn) moved(slot topology.Slot, addr string) redirection {
@@ -360,9 +359,6 @@ func (c *conn) moved(slot topology.Slot, addr string) redirection {
 
 // redirectAgain is for a slot whose earlier request may be on its way to another node, and must be followed there.
 func (c *conn) redirectAgain(slot topology.Slot) error {
-	if c.routing.pipeline.EverMoved(slot) {
-		return c.redirect(slot)
-	}
 	earlier, ok := c.moveOf(slot)
 	if !ok || earlier.id != 0 {
 		return nil
@@ -386,7 +382,7 @@ func (c *conn) moveOf(slot topology.Slot) (*move, bool) {
 // redirectIfAlone is for a request outside any transaction. Amid others for its partition, a client might not send it
 // again before those, or at all. So that is left for when this node has no slots, and may be about to stop.
 func (c *conn) redirectIfAlone(slot topology.Slot, name []byte, words [][]byte, reads bool) error {
-	r, unawaited := c.routing, c.has(library.SendsUnawaited)
+	r := c.routing
 	if _, ok := c.elsewhere(slot); !ok || c.now < r.tryAt {
 		return nil
 	}
@@ -394,12 +390,8 @@ func (c *conn) redirectIfAlone(slot topology.Slot, name []byte, words [][]byte, 
 	leaves := c.leavesByRedirect() && (unpipelined || c.has(library.ResendsFromPipelines))
 	// A drain may mean that the client has turned already, and has sent later requests to the other node.
 	drained := func() bool { return r.begunBytes < r.drainedBytes }
-	awaits := !unawaited || !r.overlaps && (c.inMulti() || r.submitted >= c.server.limits.awaitedCalls)
-	if !leaves && (drained() || !awaits && !reads || unawaited && c.queue.holds(slot) || !unawaited && r.readsOn || c.mayFollow(name)) {
-		return nil
-	}
-	if c.amidPipeline() {
-		r.tryAt = c.now + c.server.limits.redirectInterval // as some packet or other does end with a request
+	awaits := !r.overlaps && (c.inMulti() || r.submitted >= c.server.limits.awaitedCalls)
+	if !leaves && (drained() || !awaits && !reads || c.queue.holds(slot) || c.mayFollow(name)) {
 		return nil
 	}
 	// The reply must leave as soon as it is made, as the request keeps its place only briefly.
@@ -408,7 +400,7 @@ func (c *conn) redirectIfAlone(slot topology.Slot, name []byte, words [][]byte, 
 	}
 	c.socket.Recheck()
 	c.readAhead()
-	if r.tryAt = c.now + c.server.limits.redirectInterval; !leaves && (c.queue.calls > 0 || drained() || c.mayFollow(name) || c.amidPipeline()) {
+	if r.tryAt = c.now + c.server.limits.redirectInterval; !leaves && (c.queue.calls > 0 || drained() || c.mayFollow(name)) {
 		r.tryAt += 3 * c.server.limits.redirectInterval // as the wait has held up its other requests in vain
 		return nil
 	}
@@ -417,11 +409,9 @@ func (c *conn) redirectIfAlone(slot topology.Slot, name []byte, words [][]byte, 
 		return nil
 	}
 	err := c.redirectTo(slot, to)
-	if unawaited {
-		entry := c.server.turns.redirects.Add(slot, words, c.now)
-		r.moves[len(r.moves)-1].id = entry.ID
-		c.notify(to.Node, entry, c.server.limits.passingTime) // if that fails, only a client that is new there is recognized
-	}
+	entry := c.server.turns.redirects.Add(slot, words, c.now)
+	r.moves[len(r.moves)-1].id = entry.ID
+	c.notify(to.Node, entry, c.server.limits.passingTime) // if that fails, only a client that is new there is recognized
 	return err
 }
 
@@ -471,19 +461,6 @@ func (c *conn) mayFollow(name []byte) bool {
 	behind, _ := c.inputBehind() // as two arrivals may share the name
 	offset = r.ranBytes
 	return foundIn(behind)
-}
-
-// amidPipeline reports whether a client that awaits its pipelines is evidently still sending one.
-func (c *conn) amidPipeline() bool {
-	if c.has(library.SendsUnawaited) {
-		return false
-	}
-	input, known := c.inputBehind()
-	var words [][]byte
-	for size := 1; size > 0; input = input[size:] {
-		words, size = resp.AppendWords(words[:0], input, c.parser.Limits)
-	}
-	return !known || len(input) > 0 || c.routing.readsOn
 }
 
 // inputBehind returns what has been read behind the running request, unless that is too much.

@@ -2,44 +2,12 @@ package server
 
 import (
 	"fmt"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/homestead-db/homestead/internal/base/partition"
 	"github.com/homestead-db/homestead/internal/base/topology"
-	"github.com/homestead-db/homestead/internal/redis/redirect"
-	"github.com/homestead-db/homestead/internal/redis/resp"
 )
-
-// A pipeliner sends one pipeline in pieces, each of which ends within a PING.
-type pipeliner struct {
-	*peer
-	owed string
-}
-
-func (p *pipeliner) sendPiece(transcript string) {
-	p.t.Helper()
-	p.sendUpTo(transcript, "*1\r\n$4\r\nPI")
-	p.owed = "NG\r\n"
-}
-
-func (p *pipeliner) sendUpTo(transcript, tail string) {
-	p.t.Helper()
-	requests, replies := parseTranscript(transcript)
-	if p.sendRaw(p.owed + encodeRequests(requests) + tail); p.owed != "" {
-		p.expect("PONG")
-	}
-	p.expect(replies...)
-}
-
-func encodeRequests(requests []string) string {
-	var out []byte
-	for _, request := range requests {
-		out = resp.AppendCommand(out, strings.Split(request, " ")...)
-	}
-	return string(out)
-}
 
 // keysLedElsewhere returns n, in slots of their own. None is in the shard of c.
 func (r *rig) keysLedElsewhere(n int) (keys []string) {
@@ -53,76 +21,46 @@ func (r *rig) keysLedElsewhere(n int) (keys []string) {
 	return keys
 }
 
-func TestNoRequestIsRedirectedWhileItsPipelineIsArriving(t *testing.T) {
-	r := startRoutedRig(t, eager)
-	for _, library := range []string{"go-redis", "rueidis", ""} {
-		p := pipeliner{peer: r.dialNamed(library)}
-		p.sendPiece("SET c first -> OK")
-		p.sendPiece("SET c second -> OK")
-		p.sendUpTo("SET c last -> "+movedC, "")
+// Any request may be part of a pipeline whose sender has halted, or may not have been awaited, as in go-redis's
+// full-duplex mode. If it were redirected, it would be sent again behind those that follow it.
+func TestAClientThatAwaitsItsPipelinesIsNotRedirected(t *testing.T) {
+	for _, library := range []string{"go-redis", "rueidis", "jedis", "shop", ""} {
+		r := startRoutedRig(t, eager)
+		p := r.dialNamed(library)
+		p.play("GET c -> nil\nRPUSH c 1 -> 1\n" + multi("RPUSH c 2") + " -> [2]\nWATCH c -> OK")
+		r.backend.turn(1, 3, 3, topology.Settled)
+		r.anyKey.dial().play("RPUSH c 3 -> 3")
+		p.play(multi("RPUSH c unguarded") + " -> nil\nRPUSH c 4 -> 4")
+		r.backend.setLayout(true, func(topology.Shard) topology.NodeID { return 1 }) // as before a stop
+		p.play(`RPUSH c 5 -> 5` + "\n" + `LRANGE c 0 -1 -> ["1" "2" "3" "4" "5"]`)
 	}
 }
 
-func TestAPipelineKeepsItsRedirectWhereverTheLeadGoes(t *testing.T) {
-	for name, turn := range map[string]struct {
-		to    topology.NodeID
-		phase topology.Phase
-		after string
-	}{
-		"it returns":    {3, topology.Settled, "1"},
-		"it moves on":   {1, topology.Settled, "-MOVED 7365 127.0.0.1:11"},
-		"it is turning": {2, topology.Turning, "1"},
-		"there is none": {2, topology.Leaderless, "1"},
-	} {
-		t.Run(name, func(t *testing.T) {
-			r := startRoutedRig(t, func(l *limits) { l.passingTime = 0 })
-			p := pipeliner{peer: r.dialNamed("shop")}
-			p.sendPiece("MULTI -> OK\nINCR c -> " + movedC + "\nEXEC -> -EXECABORT…")
-			for _, key := range r.keysLedElsewhere(2 * maxMoves) {
-				p.sendPiece("MULTI -> OK\nINCR " + key + " -> -MOVED…\nEXEC -> -EXECABORT…")
-			}
-			r.backend.turn(1, turn.to, turn.to, turn.phase)
-			p.sendPiece("INCR b -> 1\nINCR c -> " + movedC)
-			p.sendPiece("GET c -> " + movedC)
-			p.sendUpTo("WATCH b -> OK\nINCR c -> "+movedC+"\nUNWATCH -> OK", "")
-			r.awaitIdle()
-			p.play("INCR c -> " + turn.after)
-		})
-	}
+func (b *fakeBackend) setDrained(drained bool) {
+	layout := *b.Layout()
+	layout.Serial, layout.Drained = layout.Serial+1, drained
+	b.layout.Store(&layout)
 }
 
-// The pipeline has seemed to end with its first request, as when its sender has halted there.
-func TestAPipelineOfAnyDurationKeepsItsRedirect(t *testing.T) {
-	r := startRoutedRig(t, func(l *limits) { l.redirectInterval, l.passingTime = time.Hour, 0 })
-	p := r.dialNamed("rueidis")
-	p.play("SET c first -> " + movedC)
-	r.awaitIdle()
-	c := r.connections()[0]
-	c.mu.Lock()
-	for i := range c.routing.moves {
-		c.routing.moves[i].at -= redirect.Memory
-	}
-	c.mu.Unlock()
-	p.play("SET c last -> " + movedC)
-}
+func TestADrainedNodeSendsAllOfAConnectionsRequestsToOneNode(t *testing.T) {
+	for _, library := range []string{"rueidis", "jedis", "shop", ""} {
+		r := startRoutedRig(t, nil)
+		p := r.dialNamed(library)
+		p.play("WATCH c -> OK")
+		r.backend.turn(0, 1, 1, topology.Settled)
+		r.backend.setDrained(true)
+		p.play("GET c -> nil\n" + multi("INCR c") + " -> [1]\nINCR c -> " + movedC)
+		for _, phase := range []topology.Phase{topology.Leaderless, topology.Turning, topology.Settled} {
+			r.backend.turn(1, 1, 1, phase)
+			p.play("INCR c -> " + movedC + "\nGET b -> -MOVED 3300 127.0.0.1:12\nMULTI -> OK\nINCR c -> " + movedC + "\nEXEC -> -EXECABORT…")
+		}
+		r.dialNamed("redis-py").play(`GET c -> "1"`)
+		r.dialNamed("go-redis").play(`GET c -> "1"`)
 
-// Other callers keep its calls under way, and the redirected one keeps coming back.
-func TestABusyConnectionIsNotRedirectedForEver(t *testing.T) {
-	r := startRoutedRig(t, func(l *limits) { l.passingTime = 20 * time.Millisecond })
-	p := r.dialNamed("rueidis")
-	p.play("GET c -> " + movedC)
-	r.backend.turn(1, 3, 3, topology.Settled)
-	r.stopWindows()
-	r.backend.hold()
-	p.send("INCR b")
-	first, other := r.backend.take(t, 1), r.anyKey.dial()
-	eventually(t, "a write runs", func() bool {
-		p.send("SET c 1")
-		other.send("EXISTS c")
-		return other.receive().String() == "1"
-	})
-	r.backend.answer(first)
-	p.expect("1")
+		p.play("WATCH c -> " + movedC)
+		r.backend.setDrained(false)
+		p.play(multi("INCR c") + " -> -TRYAGAIN: the transaction's WATCH was redirected\nINCR c -> 2")
+	}
 }
 
 func TestManyRedirectsLetNoRequestPassAnEarlierOne(t *testing.T) {
@@ -135,16 +73,4 @@ func TestManyRedirectsLetNoRequestPassAnEarlierOne(t *testing.T) {
 	p.send("INCR c")
 	r.Advance(topology.Redirect{ID: r.awaitHeld(t), State: topology.Answered})
 	p.expect("1")
-}
-
-func TestAnEndlessPipelineIsNotSentToANodeThatHasGone(t *testing.T) {
-	r := startRoutedRig(t, func(l *limits) { l.passingTime = 0 })
-	p := pipeliner{peer: r.dialNamed("shop")}
-	p.sendPiece("MULTI -> OK\nINCR c -> " + movedC + "\nEXEC -> -EXECABORT…")
-	r.backend.turn(1, 3, 3, topology.Settled)
-	p.sendPiece("INCR c -> " + movedC)
-	layout := *r.backend.Layout()
-	layout.Serial, layout.Running = layout.Serial+1, []topology.Endpoint{portOf(1, 10), portOf(3, 10)}
-	r.backend.layout.Store(&layout)
-	p.sendPiece("INCR c -> 1")
 }

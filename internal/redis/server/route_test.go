@@ -138,9 +138,9 @@ func TestOnlyTheClusterPortRefusesSeveralSlots(t *testing.T) {
 	r.dialNamed("go-redis").play("DEL b c -> -CROSSSLOT…\nMGET b c -> -CROSSSLOT…\n" + multi("DEL b", "DEL c") + " -> -CROSSSLOT…\nMGET b {b}x -> [\"1\" nil]")
 }
 
-func TestALoneRequestIsRedirectedAndItsSlotFollows(t *testing.T) {
+func TestALoneRequestIsRedirectedOnlyNowAndThen(t *testing.T) {
 	r := startRoutedRig(t, func(l *limits) { l.redirectInterval = time.Hour })
-	r.dial().play("INCR b -> 1\nINCR c -> " + movedC + "\nINCR a -> 1\nGET {c}x -> " + movedC + "\nGET b -> \"1\"")
+	r.dialNamed("node-redis").play("INCR b -> 1\nINCR c -> " + movedC + "\nINCR a -> 1\nGET b -> \"1\"")
 	r.anyKey.dial().play("GET c -> nil")
 }
 
@@ -149,12 +149,6 @@ func TestARequestIsNotRedirectedPastOneBehindIt(t *testing.T) {
 	p := r.dialNamed("ioredis")
 	r.backend.hold()
 	p.pipeline("INCR c -> 1\nINCR c -> 2\nGET c -> \"2\"", func() { r.backend.answer(r.backend.take(t, 3)) })
-
-	// For a client that awaits its pipeline, the last is as good as alone.
-	p = r.dialNamed("go-redis")
-	p.send("INCR c", "INCR c")
-	p.expect("3", "…")
-	p.play("INCR c -> " + movedC)
 }
 
 func TestARedirectWaitsForWhatIsStillComing(t *testing.T) {
@@ -173,14 +167,11 @@ func TestARedirectWaitsForWhatIsStillComing(t *testing.T) {
 
 func TestATransactionBeginsOnlyAtThePrimary(t *testing.T) {
 	r := startRoutedRig(t, func(l *limits) { l.redirectInterval = time.Hour })
-	for _, library := range []string{"", "ioredis"} {
-		p := r.dialNamed(library)
-		p.play("GET a -> -MOVED…") // which uses up the redirect of a plain request
-		p.send("WATCH c", "MULTI", "INCR c", "INCR c", "EXEC")
-		p.expect(movedC, "OK", movedC, movedC, "-EXECABORT…")
-		p.play("WATCH c -> " + movedC + "\nWATCH b -> OK\n" + multi("SET b 1") + " -> [OK]")
-	}
-	r.dialNamed("shop").play("MULTI -> OK\nINCR c -> " + movedC + "\nEXEC -> -EXECABORT…")
+	p := r.dialNamed("ioredis")
+	p.play("GET a -> -MOVED…") // which uses up the redirect of a plain request
+	p.send("WATCH c", "MULTI", "INCR c", "INCR c", "EXEC")
+	p.expect(movedC, "OK", movedC, movedC, "-EXECABORT…")
+	p.play("WATCH c -> " + movedC + "\nWATCH b -> OK\n" + multi("SET b 1") + " -> [OK]")
 	r.dialNamed("ioredis").play("GET a -> -MOVED…\n" + multi("INCR c") + " -> " + movedC)
 	for _, library := range []string{"go-redis", "rueidis", "node-redis"} { // which keep to the connection
 		r.dialNamed(library).play("WATCH c -> OK\nGET c -> …\n" + multi("SET c 1") + " -> [OK]")

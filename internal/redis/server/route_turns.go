@@ -117,14 +117,14 @@ func (c *conn) notify(node topology.NodeID, entry topology.Redirect, limit time.
 func (c *conn) letOthersPass(slot topology.Slot, words [][]byte) error {
 	layout, shard := c.shardLayout(slot)
 	r, o := c.routing, &c.server.options
-	if r.resent == 0 && c.has(library.SendsUnawaited) {
+	if r.resent == 0 {
 		if r.resent = c.server.turns.redirects.FindPassed(slot, words); r.resent != 0 {
 			return errPassed
 		}
 	}
 	// A leader may be the last to hear that it has become the primary.
 	primary := shard.PrimaryOf(slot).Node == o.Self.ID
-	early := !primary && shard.Leader.Node == o.Self.ID && c.has(library.SendsUnawaited)
+	early := !primary && shard.Leader.Node == o.Self.ID
 	if r.resent != 0 || !early && (!primary || !c.awaitsOthers(slot, shard)) {
 		return nil
 	}

@@ -26,6 +26,13 @@ func TestASlotIsWatchedUntilItsTransactionEnds(t *testing.T) {
 	}
 }
 
+func TestAnUnknownLibrarysWatchKeepsItsSlot(t *testing.T) {
+	r := startRoutedRig(t, nil)
+	if r.dialNamed("shop").play("WATCH b -> OK"); !r.watched(slotB) {
+		t.Fatal("maps may turn under the open WATCH")
+	}
+}
+
 func TestASlotIsLetGoWhenItsWatcherHangsUp(t *testing.T) {
 	r := startRoutedRig(t, nil)
 	for _, opening := range []string{"WATCH b -> OK", "WATCH b -> OK\nMULTI -> OK\nSET b 1 -> QUEUED"} {
@@ -49,7 +56,7 @@ func TestAWatchIsTakenOnlyWhereMapsSendItsExec(t *testing.T) {
 	r := startRoutedRig(t, func(l *limits) { l.maxTurnTime = 0 })
 	for _, phase := range []topology.Phase{topology.Leaderless, topology.Turning} {
 		r.backend.turn(1, 3, 2, phase)
-		r.dialNamed("shop").play("WATCH c -> " + movedC)
+		r.dialNamed("ioredis").play("WATCH c -> " + movedC)
 	}
 	r.backend.turn(1, 2, 2, topology.Settled)
 	layout := *r.backend.Layout()

@@ -71,6 +71,7 @@ func Dial(ctx context.Context, o redis.Options) (*Server, error) {
 			Addrs: addrs, Username: o.Username, Password: o.Password, TLSConfig: o.TLSConfig, ClientName: o.ClientName,
 			Protocol: o.Protocol, MaxRetries: -1, DialerRetries: 1, ReadTimeout: o.ReadTimeout, WriteTimeout: o.WriteTimeout,
 			PoolSize: o.PoolSize, ContextTimeoutEnabled: true, DisableRoutingPolicies: true,
+			ClusterStateReloadInterval: time.Second, // as Homestead gives it no MOVED
 			NewClient: func(node *redis.Options) *redis.Client {
 				node.DB = o.DB // Valkey 9 has databases in a cluster too
 				return redis.NewClient(node)

@@ -1,12 +1,14 @@
 """go-redis's AsyncAutoPipeline on a ClusterClient. Each caller sends unawaited RPUSHes of rising numbers. Each node is restarted cleanly, twice, and takes its leads back.
-The lists must be in order. Needs Go. --control restarts nothing. --half leaves FullDuplex off, and passes."""
+The lists must be in order. Needs Go. --control restarts nothing. --half leaves FullDuplex off.
+--polling has the client ask for the slot map each second, so that a write can take the new map while an earlier one is passed on."""
 from lib.real import *
 
 GO = """package main
 import ("context"; "fmt"; "os"; "sync"; "time"; "math/rand"; "github.com/redis/go-redis/v9")
 func main() {
 	ctx := context.Background()
-	c := redis.NewClusterClient(&redis.ClusterOptions{Addrs: []string{os.Args[1]}})
+	interval, _ := time.ParseDuration(os.Args[3])
+	c := redis.NewClusterClient(&redis.ClusterOptions{Addrs: []string{os.Args[1]}, ClusterStateReloadInterval: interval})
 	p, err := c.AsyncAutoPipelineWithOptions(&redis.AutoPipelineOptions{FullDuplex: os.Args[2] == "full"})
 	if err != nil { panic(err) }
 	stop := make(chan bool)
@@ -33,7 +35,7 @@ func main() {
 with real() as c:
     open(source := c.dir + "/app.go", "w").write(GO)
     subprocess.run(["go", "build", "-o", c.dir + "/app", source], check=True)
-    app = subprocess.Popen([c.dir + "/app", c.addr("west-2"), "half" if "--half" in sys.argv else "full"], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+    app = subprocess.Popen([c.dir + "/app", c.addr("west-2"), "half" if "--half" in sys.argv else "full", "1s" if "--polling" in sys.argv else "0s"], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
     for name in c.regions["west"] * 2:
         time.sleep(2)
         if "--control" not in sys.argv:
