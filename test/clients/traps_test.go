@@ -24,21 +24,13 @@ func TestAGuardTestsTheKeyThatIoredisPrefixes(t *testing.T) {
 	host, port, _ := net.SplitHostPort(devtest.Start(t, dev.Options{}).Manifest().Nodes[0].Addr)
 	output, err := exec.CommandContext(t.Context(), "node", filepath.Join("testdata", "prefix.js"), host, port).Output()
 	must(t, err)
-	same, rest, _ := strings.Cut(strings.TrimSpace(string(output)), "\n")
-	other, byFunction, _ := strings.Cut(rest, "\n")
-	if same != "first" {
-		t.Errorf("a write that required a missing key left %q", same)
+	byName, byFunction, _ := strings.Cut(strings.TrimSpace(string(output)), "\n")
+	if byName != "first null" {
+		t.Errorf("transactions whose guard or send lacked the prefix left %q", byName)
 	}
-	if byFunction != "null sent" {
-		t.Errorf("with FCALL, a guard that must fail and one that must hold left %q", byFunction)
+	if byFunction != "null sent kettle" {
+		t.Errorf("with FCALL, a guard that must fail, and one that must hold beside a send, left %q", byFunction)
 	}
-	t.Run("when the write is to another key", func(t *testing.T) {
-		knownbug.Expect(t, "guard-misses-the-prefix", func(t testing.TB) {
-			if other != "null" {
-				t.Errorf("a write that required a missing key left %q", other)
-			}
-		})
-	})
 }
 
 func TestGoRedisLeavesADeadNodeIfItSendsOnlyTransactions(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 	"github.com/homestead-db/homestead/internal/core/proxy"
 	"github.com/homestead-db/homestead/internal/redis/access"
 	"github.com/homestead-db/homestead/internal/redis/command"
+	"github.com/homestead-db/homestead/internal/redis/library"
 	"github.com/homestead-db/homestead/internal/redis/resp"
 	"github.com/homestead-db/homestead/internal/redis/session"
 )
@@ -106,7 +107,9 @@ func (c *conn) expect(r *request) (settings bool) {
 	args, spec := r.args, command.Lookup(r.args[0])
 	var o doOptions
 	inDo, alone := spec == doSpec, true
-	if inDo {
+	if inDo && c.has(library.PrefixesSomeKeys) { // so it will be refused
+		return false
+	} else if inDo {
 		o, args, alone = firstOfDo(args)
 		spec = command.Lookup(args[0])
 	} else if spec != nil && spec.Flags&command.Connection != 0 {

@@ -11,7 +11,6 @@ import (
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/redis/access"
 	"github.com/homestead-db/homestead/internal/redis/command"
-	"github.com/homestead-db/homestead/internal/redis/library"
 	"github.com/homestead-db/homestead/internal/redis/resp"
 	"github.com/homestead-db/homestead/internal/redis/session"
 )
@@ -42,8 +41,8 @@ func (c *conn) hsDo(args [][]byte) error {
 	if err := c.parseDoCommands(k, rest, right); err != nil {
 		return err
 	}
-	if c.work.asFunction && c.has(library.PrefixesSomeKeys) && library.MissesPrefixAfterRun(args[1], k.Program.Commands) {
-		return refusal("ERR the keys after RUN lack the prefix that the first key has, as ioredis's keyPrefix leaves them: add the prefix, or name one of them first")
+	if err := c.checkKeyAfterRun(args[1], k.Program.Commands); err != nil {
+		return err
 	}
 	if options.noWrite && k.Kind == call.Write {
 		return refusal("ERR NOWRITE forbids commands that write, and ONCE")

@@ -32,9 +32,6 @@ const (
 // A workspace is the memory for running one batch of requests. Connections
 // borrow one only while they have work, so an idle one costs little.
 type workspace struct {
-	// asFunction says that the request in hand came as an FCALL.
-	asFunction bool
-
 	in []byte
 	// out holds replies. Those up to sendable come before any call in the queue.
 	out       []byte

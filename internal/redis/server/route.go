@@ -63,8 +63,6 @@ const causeSkipped = "this request's slot has moved, and later ones may have run
 
 const (
 	errCrossSlots refusal = "CROSSSLOT Keys in request don't hash to the same slot"
-	errUnrouted   refusal = "ERR ioredis sends HS.DO to any node, where it could change places with other commands: " +
-		"send FCALL hs.do 1 key ... in place of HS.DO key ..."
 	errPassed     refusal = tryAgain + "this request was redirected, and later ones have run before it"
 	errSkipped    refusal = tryAgain + causeSkipped
 	errQueued     refusal = tryAgain + "this slot has moved, and earlier requests for it are still waiting at another node"
@@ -163,11 +161,8 @@ func (c *conn) leads(slot topology.Slot) bool {
 	return shard.Leader.Node == c.server.options.Self.ID
 }
 
-// route returns the error for a request that is not to run here. It may wait. The client sent it under some name.
-func (c *conn) route(spec *command.Spec, args [][]byte, sentAs []byte) error {
-	if c.has(library.RoutesKnownCommands) && is(sentAs, "hs.do") {
-		return errUnrouted
-	}
+// route returns the error for a request that is not to run here. It may wait.
+func (c *conn) route(spec *command.Spec, args [][]byte) error {
 	keys := c.keysOf(spec, args)
 	if len(keys) == 0 {
 		if c.delayGreeting(spec, args); spec.Name == "exec" {

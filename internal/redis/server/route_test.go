@@ -129,7 +129,7 @@ func TestIoredisHasOneMasterAndRoutesByTheLeaders(t *testing.T) {
 		HS.DO b RUN 2 INCR b -> -ERR ioredis …FCALL hs.do 1 key…
 		FCALL hs.do 1 b RUN 2 INCR b -> ["…" [1]]
 		FCALL hs.do 1 c RUN 2 INCR c -> ` + movedC)
-	r.anyKey.dialNamed("ioredis").play(`HS.DO c RUN 2 INCR c -> ["…" [1]]`)
+	r.anyKey.dialNamed("ioredis").play(`FCALL hs.do 1 c RUN 2 INCR c -> ["…" [1]]`)
 }
 
 func TestOnlyTheClusterPortRefusesSeveralSlots(t *testing.T) {

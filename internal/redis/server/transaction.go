@@ -8,7 +8,6 @@ import (
 	"github.com/homestead-db/homestead/internal/base/partition"
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/redis/command"
-	"github.com/homestead-db/homestead/internal/redis/library"
 	"github.com/homestead-db/homestead/internal/redis/resp"
 )
 
@@ -50,10 +49,8 @@ type aside struct {
 }
 
 const (
-	errExecAbort  refusal = "EXECABORT Transaction discarded because of previous errors."
-	errUnprefixed refusal = "ERR HS.REQUIRE names a key without the prefix that the other commands have, " +
-		"as ioredis's keyPrefix leaves it: add the prefix, or use HS.DO if that key is meant"
-	errClosing refusal = tryAgain + "the node is closing its connections"
+	errExecAbort refusal = "EXECABORT Transaction discarded because of previous errors."
+	errClosing   refusal = tryAgain + "the node is closing its connections"
 )
 
 func errNested(name string) error {
@@ -269,8 +266,6 @@ func (c *conn) exec() error {
 		return errNoSender
 	case tx.partition == nil:
 		return c.reply(appendWithAsides(c.work.out, resp.Value{}, tx.asides))
-	case c.has(library.PrefixesSomeKeys) && library.MissesPrefix(tx.commands):
-		return errUnprefixed
 	case tx.scattered && len(tx.watches) > 0:
 		return errCrossSlot
 	case tx.scattered:

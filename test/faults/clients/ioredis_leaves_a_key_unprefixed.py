@@ -1,4 +1,4 @@
-"""ioredis puts its keyPrefix only on the keys of commands in its own table. So DELIFEQ, like HS.REQUIRE, tests another key than SET wrote.
+"""ioredis puts its keyPrefix only on the keys of commands in its own table. So DELIFEQ tests another key than SET wrote.
 --valkey shows the same on Valkey. --control sets no prefix."""
 from lib.valkey import *
 

@@ -6,7 +6,7 @@ const Redis = require("ioredis"), [port, control] = JSON.parse(process.argv[1]),
 (async () => {
   if (control) await c.get("other");
   await c.set("lock:" + key, "t", "NX");
-  console.log(await c.multi().call("HS.REQUIRE", "lock:" + key, "IS", "t").call("HS.SEND", "INCRBY", key, 5).exec().catch(e => (process.exitCode = 1, e.message)));
+  console.log(await c.multi().fcall("hs.require", 1, "lock:" + key, "IS", "t").fcall("hs.send", 1, key, "INCRBY", 5).exec().catch(e => (process.exitCode = 1, e.message)));
   process.exit();
 })();
 '''
