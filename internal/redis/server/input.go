@@ -3,7 +3,6 @@ package server
 import (
 	"errors"
 	"slices"
-	"strings"
 	"sync"
 
 	"github.com/homestead-db/homestead/internal/core/call"
@@ -232,8 +231,8 @@ func (c *conn) vet(buf []byte, parseErr error) {
 		why = c.leaveOut(why)
 	case name == nil || is(name, "watch"):
 		c.transaction().obstacle = why
-	case parseErr == nil && spec != nil && spec.Flags&command.Write == 0 && c.refusedRead() == call.Unknown:
-		why = refusal(unknown + strings.TrimPrefix(why.Error(), tryAgain))
+	case parseErr == nil && spec != nil && spec.Flags&command.Write == 0:
+		why = c.asRefusedRead(why)
 	}
 	if why != nil {
 		c.work.out = resp.AppendError(c.work.out, why.Error())

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
-	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/redis/keyspace"
 	"github.com/homestead-db/homestead/internal/redis/resp"
 	"github.com/homestead-db/homestead/internal/redis/slotmap"
@@ -37,13 +36,10 @@ func (c *conn) countKeys() (keycount.Count, error) {
 		shards, queued := c.countedShards(), min(c.now-c.since(), c.server.limits.roomTimeout)
 		c.block(func() { total = c.server.keyspace.Count(c.stream(), shards, queued) })
 	}
-	switch {
-	case total.Cause == "":
+	if total.Cause == "" {
 		return total.Count, nil
-	case c.refusedRead() == call.Unknown:
-		return total.Count, refusal(unknown + total.Cause)
 	}
-	return total.Count, refusal(tryAgain + total.Cause)
+	return total.Count, c.asRefusedRead(refusal(tryAgain + total.Cause))
 }
 
 // keyspaceSection returns those lines of INFO. Valkey has none for an empty database, and tools take their absence

@@ -84,3 +84,13 @@ func TestASealedReplyStaysItsUsersWhenTheyGetPatterns(t *testing.T) {
 	as("shop", []byte("{a}")).play(scan + `[… [1 ["0" ["{a}"]]]]`)
 	as("other", []byte("{a}")).play(scan + "-NOPERM These commands have already run…")
 }
+
+// rueidis would send it again after TRYAGAIN, behind the rest of its pipeline.
+func TestRueidisGetsUnknownForARefusedKeylessRead(t *testing.T) {
+	r := startRig(t, nil)
+	locating <- struct{}{} // as while another long script runs
+	defer func() { <-locating }()
+	const long = " while(true)do(tostring)(1)end 0"
+	r.dialNamed("rueidis").play("EVAL_RO" + long + " -> -UNKNOWN overloaded…\nEVAL" + long + " -> -TRYAGAIN: overloaded…")
+	r.dialNamed("go-redis").play("EVAL_RO" + long + " -> -TRYAGAIN: overloaded…")
+}
