@@ -40,7 +40,7 @@ func TestChangedFilesAreTakenWholeOrNotAtAll(t *testing.T) {
 		expect := func(password, refusal string) {
 			t.Helper()
 			synctest.Wait()
-			if err := c.Users.Check(access.Source{User: "shop"}, []byte(password)); err != nil {
+			if _, err := c.Users.Check(access.Source{User: "shop"}, []byte(password)); err != nil {
 				t.Errorf("%q got %v", password, err)
 			}
 			if got := c.Refusal(); !strings.Contains(got, refusal) || (got == "") != (refusal == "") {

@@ -33,13 +33,14 @@ var (
 
 // A secret is one of a user's passwords.
 type secret struct {
+	text   string // of the hash
 	hash   passwordHash
 	digest atomic.Pointer[[]byte]   // of the password, once it has been seen
 	wrong  atomic.Pointer[[][]byte] // digests, the latest first
 }
 
 func newSecret(validHash string) *secret {
-	s := new(secret)
+	s := &secret{text: validHash}
 	s.hash, _ = parsePasswordHash(validHash)
 	s.wrong.Store(new([][]byte))
 	return s
@@ -47,14 +48,14 @@ func newSecret(validHash string) *secret {
 
 type secrets []*secret
 
-// Check returns nil if a password is one of the user's. It may block, but does not let clients burn the node's CPU.
+// Check returns the one of the user's hashes that a password has. It may block, but does not let clients burn the node's CPU.
 //
 // The slow hash is needed only until a password has been seen once.
 // After that a fast salted digest, kept in memory, decides either way. Until
 // then one attempt is hashed at a time, and a wrong one keeps its source's turn for all
 // of failureDelay, so that a flood of guesses leaves the hash free for other sources. Wrong
 // ones are remembered, so clients that retry an old password hold up nobody.
-func (u *Users) Check(from Source, password []byte) error {
+func (u *Users) Check(from Source, password []byte) (hash string, _ error) {
 	// The password is the key, as in the slow hash, so whatever passes that has the right one's digest.
 	mac := hmac.New(sha256.New, password)
 	mac.Write(u.digestSalt)
@@ -63,14 +64,15 @@ func (u *Users) Check(from Source, password []byte) error {
 	penalty := time.After(failureDelay)
 	if candidates := u.Table().candidates(from.User, password); !candidates.decide(digest) {
 		if err := u.learn(from, candidates, password, digest); err != nil {
-			return err
+			return "", err
 		}
 	}
-	if !u.Table().candidates(from.User, password).include(digest) { // it may have been withdrawn meanwhile
+	right := u.Table().candidates(from.User, password).find(digest) // it may have been withdrawn meanwhile
+	if right == nil {
 		<-penalty
-		return ErrWrongPassword
+		return "", ErrWrongPassword
 	}
-	return nil
+	return right.text, nil
 }
 
 // learn finds out whether a password is right, unless another attempt does so meanwhile.
@@ -139,13 +141,18 @@ func (s *secret) decides(digest []byte) bool {
 	return s.digest.Load() != nil || slices.ContainsFunc(*s.wrong.Load(), func(wrong []byte) bool { return hmac.Equal(wrong, digest) })
 }
 
-// include reports whether a digest is known to be that of one of them.
-func (all secrets) include(digest []byte) bool {
-	return slices.ContainsFunc(all, func(s *secret) bool {
-		right := s.digest.Load()
-		return right != nil && hmac.Equal(digest, *right)
-	})
+// find returns the one that a digest is known to be that of, or nil.
+func (all secrets) find(digest []byte) *secret {
+	for _, s := range all {
+		if right := s.digest.Load(); right != nil && hmac.Equal(digest, *right) {
+			return s
+		}
+	}
+	return nil
 }
+
+// include reports whether there is one.
+func (all secrets) include(digest []byte) bool { return all.find(digest) != nil }
 
 // decide reports whether include is sure to be right about a digest.
 func (all secrets) decide(digest []byte) bool {

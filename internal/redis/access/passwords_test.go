@@ -22,15 +22,15 @@ func TestWrongPasswordsLockNobodyOut(t *testing.T) {
 		var others sync.WaitGroup
 		for i := range 40 {
 			others.Go(func() {
-				if err := p.Check(Source{User: "default"}, []byte("last month's")); !errors.Is(err, ErrWrongPassword) {
+				if _, err := p.Check(Source{User: "default"}, []byte("last month's")); !errors.Is(err, ErrWrongPassword) {
 					t.Errorf("an old password got %v", err)
 				}
 			})
-			others.Go(func() { _ = p.Check(Source{User: "reader"}, []byte{'a', byte(1 + i)}) })
+			others.Go(func() { _, _ = p.Check(Source{User: "reader"}, []byte{'a', byte(1 + i)}) })
 		}
 		synctest.Wait()
 		for _, name := range []string{"root", "default"} {
-			if err := p.Check(Source{User: name}, []byte(name+"-secret")); err != nil {
+			if _, err := p.Check(Source{User: name}, []byte(name+"-secret")); err != nil {
 				t.Errorf("%s got %v", name, err)
 			}
 		}
@@ -52,11 +52,11 @@ func TestEverNewGuessesDelayNoOtherSource(t *testing.T) {
 			must(t, err)
 			var flood sync.WaitGroup
 			for i := range 40 {
-				flood.Go(func() { _ = p.Check(c.guesser, []byte{'a', byte(1 + i)}) })
+				flood.Go(func() { _, _ = p.Check(c.guesser, []byte{'a', byte(1 + i)}) })
 			}
 			synctest.Wait()
 			began := time.Now()
-			if err := p.Check(c.owner, []byte("root-secret")); err != nil || time.Since(began) > 0 {
+			if _, err := p.Check(c.owner, []byte("root-secret")); err != nil || time.Since(began) > 0 {
 				t.Errorf("%s got %v after %v", name, err, time.Since(began))
 			}
 			if flood.Wait(); len(p.sources.turns) > 0 {
@@ -76,10 +76,10 @@ func TestASlowHashRefusesNoRightPassword(t *testing.T) {
 		must(t, err)
 		p.turn.await(nil) // as a hash does on a busy node
 		var clients sync.WaitGroup
-		clients.Go(func() { _ = p.Check(Source{User: "root"}, []byte("last month's")) })
+		clients.Go(func() { _, _ = p.Check(Source{User: "root"}, []byte("last month's")) })
 		for _, name := range []string{"root", "root", "default", "default"} {
 			clients.Go(func() {
-				if err := p.Check(Source{User: name}, []byte(name+"-secret")); err != nil {
+				if _, err := p.Check(Source{User: name}, []byte(name+"-secret")); err != nil {
 					t.Errorf("%s got %v", name, err)
 				}
 			})
@@ -98,13 +98,13 @@ func TestGuessesFromTheSameSourceDelayNobody(t *testing.T) {
 		must(t, err)
 		var flood sync.WaitGroup
 		for i := range 40 {
-			flood.Go(func() { _ = p.Check(from, []byte{'a', byte(1 + i)}) })
+			flood.Go(func() { _, _ = p.Check(from, []byte{'a', byte(1 + i)}) })
 			if i == 0 { // or the rest would give up just as a turn ends, and the last might get it
 				time.Sleep(failureDelay / 5)
 			}
 		}
 		synctest.Wait()
-		signIn = p.Check(from, []byte("root-secret"))
+		_, signIn = p.Check(from, []byte("root-secret"))
 		flood.Wait()
 	})
 	knownbug.Expect(t, "old-passwords-lock-out", func(t testing.TB) {
@@ -154,10 +154,10 @@ func TestAStringWithThePasswordsHashNeitherGetsInNorLocksItOut(t *testing.T) {
 			p, err := NewUsers([]User{{Name: "u", PasswordHashes: []string{hash}, Right: Read}})
 			must(t, err)
 			for range 2 {
-				if err := p.Check(Source{User: "u"}, []byte(c.twin)); err == nil {
+				if _, err := p.Check(Source{User: "u"}, []byte(c.twin)); err == nil {
 					t.Error("the wrong password got in")
 				}
-				err = p.Check(Source{User: "u"}, []byte(c.password))
+				_, err = p.Check(Source{User: "u"}, []byte(c.password))
 				must(t, err)
 			}
 		})
@@ -173,7 +173,7 @@ func TestKnownPasswordsNeedNoTurnAtTheSlowHash(t *testing.T) {
 		p, err := NewUsers(users)
 		must(t, err)
 		expect := func(name, password string, want error) {
-			if err := p.Check(Source{User: name}, []byte(password)); !errors.Is(err, want) {
+			if _, err := p.Check(Source{User: name}, []byte(password)); !errors.Is(err, want) {
 				t.Errorf("%s with %s got %v, want %v", name, password, err, want)
 			}
 		}
@@ -220,7 +220,7 @@ func TestOnePasswordReplacesAnother(t *testing.T) {
 		expect := func(want string) {
 			t.Helper()
 			for _, password := range []string{"new", "guess", "old"} {
-				if err := users.Check(Source{User: "u"}, []byte(password)); (err == nil) != strings.Contains(want, password) {
+				if _, err := users.Check(Source{User: "u"}, []byte(password)); (err == nil) != strings.Contains(want, password) {
 					t.Errorf("%q got %v, while the passwords are %q", password, err, want)
 				}
 			}

@@ -2,6 +2,7 @@ package server
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/homestead-db/homestead/internal/redis/access"
 )
@@ -35,7 +36,7 @@ func (c *conn) signIn(id *identity, name, password []byte) (err error) {
 		return nil
 	}
 	from := access.Source{User: string(name), Network: access.NetworkOf(c.socket.RemoteAddr()), Failed: c.failedSignIn}
-	c.block(func() { err = c.server.options.Users.Check(from, password) })
+	c.block(func() { id.passwordHash, err = c.server.options.Users.Check(from, password) })
 	if !c.wrote.Load() { // so a resend could repeat nothing
 		c.backlog.excuse(c.now)
 	}
@@ -61,14 +62,18 @@ func (c *conn) followUsers() {
 	}
 }
 
-// takeRights gives the connection those that a user has now, or none if the name is empty.
-func (c *conn) takeRights(name string) {
+// anonymous reports whether the connection has yet to sign in. One whose password has been removed has no right either.
+// But it may have written, and would send that again if it were closed or held up as a stranger is.
+func (c *conn) anonymous() bool { return c.right == 0 && c.identity.Load().user == "" }
+
+// takeRights gives the connection those that its user has now, if it has signed in with a password that still holds.
+func (c *conn) takeRights(id *identity) {
 	c.users = c.server.options.Users.Table()
-	switch user := c.users.Named(name); {
-	case name == "":
+	switch user := c.users.Named(id.user); {
+	case id.user == "", user != nil && c.users != nil && !slices.Contains(user.PasswordHashes, id.passwordHash):
 		c.user = new(access.User)
 	case user == nil:
-		c.end(farewell{"NOAUTH the user " + name + " has been removed", readingTime})
+		c.end(farewell{"NOAUTH the user " + id.user + " has been removed", readingTime})
 	default:
 		if c.inMulti() && !user.Includes(c.user) {
 			c.tx.obstacle = refusal("NOPERM the user's rights were narrowed during the transaction")

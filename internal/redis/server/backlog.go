@@ -120,7 +120,7 @@ func (c *conn) receive(buf []byte) (n int, err error) {
 // readAhead takes in what has arrived while the connection was waiting for its turn or for room.
 func (c *conn) readAhead() {
 	b := &c.backlog
-	if c.right == 0 || c.stopped.Load() {
+	if c.anonymous() || c.stopped.Load() {
 		return
 	}
 	scratch := borrowWorkspace()

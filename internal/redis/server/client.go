@@ -80,7 +80,7 @@ func (c *conn) hello(args [][]byte) error {
 			return err
 		}
 	}
-	if id.user == "" {
+	if login == nil && c.right == 0 {
 		return refusal("NOAUTH HELLO must be called with the client already authenticated, or with AUTH <user> <pass>")
 	}
 	id.Greeted = true

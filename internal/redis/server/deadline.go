@@ -84,7 +84,7 @@ func (c *conn) waitedFor(p *pending) time.Duration {
 
 // mayHoldUp reports whether input may be left in the socket. A client that is deaf may read nothing until it has
 // sent everything, and would wait for ever.
-func (c *conn) mayHoldUp() bool { return c.right == 0 || c.has(library.BearsDelay) && !c.deaf.Load() }
+func (c *conn) mayHoldUp() bool { return c.anonymous() || c.has(library.BearsDelay) && !c.deaf.Load() }
 
 // wakeAt has the task woken at a time, unless the timer is stopped.
 func (c *conn) wakeAt(at time.Duration) *time.Timer { return time.AfterFunc(at-c.now, c.task.Wake) }

@@ -218,7 +218,7 @@ func (c *conn) vet(buf []byte, parseErr error) {
 		return
 	}
 	_, tooLarge := errors.AsType[resp.LimitError](parseErr)
-	if parseErr != nil && !tooLarge || buf[0] != '*' || c.right == 0 {
+	if parseErr != nil && !tooLarge || buf[0] != '*' || c.anonymous() {
 		c.drop(why.Error())
 		return
 	}

@@ -96,7 +96,7 @@ func (c *conn) heldBytes() int {
 }
 
 func (c *conn) withinShare() bool {
-	if c.right == 0 {
+	if c.anonymous() {
 		return c.heldBytes() <= allowanceBytes
 	}
 	return c.heldBytes() < c.server.limits.pipelineBytes

@@ -1,13 +1,18 @@
 package server
 
 import (
+	"strings"
+	"sync"
 	"testing"
 
 	"github.com/homestead-db/homestead/internal/redis/access"
 )
 
+// secretHash is the same for every table of users, as a connection lasts only as long as its hash.
+var secretHash = sync.OnceValues(func() (string, error) { return access.HashAtCost("secret", 1) })
+
 func userWith(t *testing.T, name string, right access.Right, patterns ...string) access.User {
-	hash, err := access.HashAtCost("secret", 1)
+	hash, err := secretHash()
 	must(t, err)
 	user := access.User{Name: name, Right: right, PasswordHashes: []string{hash}}
 	for _, pattern := range patterns {
@@ -105,4 +110,32 @@ func TestARemovedUserFinishesNothing(t *testing.T) {
 		p.expect("-NOAUTH the user gone has been removed")
 	}
 	root.play("LLEN q -> 1\nAUTH gone secret -> -WRONGPASS…")
+}
+
+func TestARemovedPasswordEndsItsConnectionsRightsAndClosesNone(t *testing.T) {
+	t.Parallel()
+	shop := userWith(t, "shop", access.Write)
+	next, err := access.HashAtCost("next", 1)
+	must(t, err)
+	shop.PasswordHashes = append(shop.PasswordHashes, next)
+	users := usersOf(t, shop)
+	r := startRig(t, func(o *Options, l *limits) { o.Users, l.request.Bytes = users, 1<<20 })
+	moved, idle, queued, blocked := r.dial(), r.dial(), r.dial(), r.dial()
+	moved.play("AUTH shop secret -> OK\nAUTH shop next -> OK\nSET k 1 -> OK")
+	idle.play("HELLO 2 AUTH shop secret -> …\nAUTH shop wrong -> -WRONGPASS…\nGET k -> \"1\"")
+	queued.play("AUTH shop secret -> OK\nMULTI -> OK\nDEL k -> QUEUED")
+	blocked.play("AUTH shop secret -> OK")
+	blocked.send("BLPOP q 0")
+	eventually(t, "the pop to wait", func() bool { return r.blocked.Len() == 1 })
+
+	shop.PasswordHashes = []string{next}
+	must(t, users.Replace([]access.User{shop}))
+	moved.play("RPUSH q job -> 1")
+	blocked.expect("-NOAUTH…")
+	queued.play("EXEC -> -EXECABORT…NOAUTH…")
+	idle.send("GET k", "DEL k", "HELLO 2", "SET k "+strings.Repeat("v", 1<<19), "SET k "+strings.Repeat("v", 2<<20), "AUTH shop secret")
+	idle.expect("-NOAUTH…", "-NOAUTH…", "-NOAUTH…", "-NOAUTH…", "-ERR…", "-WRONGPASS…")
+	for _, p := range []*peer{idle, queued, blocked} {
+		p.play("LLEN q -> -NOAUTH…\nAUTH shop next -> OK\nLLEN q -> 1\nGET k -> \"1\"")
+	}
 }
