@@ -1,4 +1,4 @@
-# go-redis's unawaited writes change places when a lead moves (open)
+# go-redis's unawaited writes change places when a lead moves
 
 **Found by** a model, testing clients. Four callers pushed rising numbers through a cluster client's `AsyncAutoPipeline` with `FullDuplex`, while the nodes were restarted cleanly. In three runs, 7 to 14 of some 27,000 pushes were out of order, with no error. It passes without `FullDuplex`.
 
@@ -8,6 +8,10 @@
 
 **Tried, and not kept.** Giving all of go-redis the trait `SendsUnawaited` cured the script in two runs of two, and the tests of direct routing and of planned steps passed. But it puts every ordinary cluster client under the rules of Node.js clients, with [their waits and refusals](cluster-port-waits-without-a-deadline.md). A pipeline's redirected request cannot come back before the rest has been answered. So a later one for its slot waits a second and passes it, and it is then refused: a transcript showed that. In the planned steps, the cluster client also got `TRYAGAIN: batch too long` six times, in one run. A program that only pipelines writes would seldom be redirected at all. That is too much to change for every user of go-redis without a round of tests under faults.
 
-**Meanwhile.** Await writes whose order matters, or leave `FullDuplex` off.
+**Fix.** go-redis [gets no redirect](../../decisions/no-redirect-for-pipelines.md), and the script passes. The Go test is `TestAClientThatAwaitsItsPipelinesIsNotRedirected`.
 
-**Tests.** `TestGoRedisKeepsTheOrderOfUnawaitedWrites` and `clients/go_redis_async_writes_are_reordered.py` are expected to fail.
+## What is left
+
+The guess above was right: when the client takes a new map by itself, a write can go to the new leader while an earlier one is still being passed on. That is one moment for each move of a lead. With a map each second, the script's four callers showed nothing in 23,570 and 12,540 pushes. With 64 callers that hardly pause, 2 of 508,390 were out of order (`--polling`).
+
+Valkey Cluster reorders these writes at each failover too (`--valkey`), so this is now one of the clients' traps. Await writes whose order matters, or leave `FullDuplex` off.

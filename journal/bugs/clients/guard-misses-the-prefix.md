@@ -27,3 +27,17 @@ Each connection kept the start that all its prefixed keys had shared. If the key
 ## Why no server can cure the rest
 
 ioredis adds the prefix as it builds each command, by a table that is compiled into it. It never sends the prefix by itself, and asks no server where a command's keys are. Take a program with the prefix `app:` that sets `lock` and sends `DELIFEQ lock`. Take another with no prefix that sets `app:lock` and sends `DELIFEQ lock`. They send the same bytes, and want different keys deleted. The same holds for a guard on a key that is not otherwise named, and for `HS.DO` sent by its own name. A server can only refuse both, which breaks the program that is right.
+
+## The cure: refuse both
+
+That last paragraph holds, and we now pay its price, since a guard on the wrong key or a send to one is silent: `clients/ioredis_prefix_misses_a_send.py` lost 300 to a key without the prefix. It replaces the guesses above, and their tests.
+
+- From ioredis, `HS.DO`, `HS.REQUIRE` and `HS.SEND` are taken only through `FCALL`, whose key it prefixes, on both ports. The error gives the form.
+- `FCALL hs.send 1 key command arg...` is new. The key goes behind the command's name, and must be its only one.
+- The key of `hs.do` must equal a key after `RUN`. So a program that has a prefix and leaves it off there is refused, whatever its keys are called.
+
+**Costs.** ioredis programs without a prefix must change those calls too. So must one that names no library and opens with `info` as iovalkey does. In cluster mode, ioredis itself rejects a `MULTI` whose send names another node's key, so sends go in `hs.do`.
+
+**Left.** A program that adds the prefix to some keys after `RUN` and not to others. `DELIFEQ`, as on Valkey, and the commands whose key only names a partition.
+
+**Tests.** `TestIoredisMustSendGuardsAndSendsAsFunctions`, `TestASendAsAFunctionNamesItsOnlyKey`, `TestIoredisMustNameAKeyAfterRun`, and with the library `TestAGuardTestsTheKeyThatIoredisPrefixes`.

@@ -20,3 +20,5 @@ Another model showed that the second rule sent a busy rueidis client to a stoppe
 **What is left.** Nothing on the wire marks the end of a pipeline. A sender that halts exactly between two requests looks like one that has finished. Its order is kept unless the redirected slot's lead also changes again before that pipeline ends. It is also lost in a pipeline that goes on for 15 s after its target has died. Valkey Cluster has that hazard without any halt. A model then showed that a slow link does as well as a halt, since about one packet in 45 ends with a request: a clean stop left 2 to 19 of 120,000 keys wrong, and 306 before the fix (`clients/slow_link_ends_a_pipelines_redirect.py`, expected to fail). Demanding 0.25 s of silence would cure that, but a busy connection would then keep its target for ever. We have not tried it.
 
 **Tests.** `TestAPipelineOfAnyDurationKeepsItsRedirect`, `TestAPipelineKeepsItsRedirectWhereverTheLeadGoes`, `TestNoRequestIsRedirectedWhileItsPipelineIsArriving`, `TestManyRedirectsLetNoRequestPassAnEarlierOne` and `clients/long_pipeline_forgets_its_redirect.py`. `TestABusyConnectionIsNotRedirectedForEver` and `TestAnEndlessPipelineIsNotSentToANodeThatHasGone` guard the other side. `clients/busy_rueidis_is_sent_to_a_stopped_node.py` now recovers, but later than it allows, and is expected to fail.
+
+**Since then,** these clients [get no such redirect](../../decisions/no-redirect-for-pipelines.md), which ends what was left. The rules and Go tests above are gone, but for `TestManyRedirectsLetNoRequestPassAnEarlierOne`. The three scripts pass.

@@ -1,4 +1,5 @@
-"""Passwords, certificates and then their authority are replaced under load. No request may fail, and no process restart."""
+"""Passwords, certificates and then their authority are replaced under load. No request may fail, and no process restart.
+A connection that keeps the old password must get NOAUTH once that is removed, and stay open."""
 from lib.real import *
 import ssl, threading
 
@@ -13,12 +14,13 @@ with real(tls=True, shards=3) as c:
         return conn
 
     def load(name, reconnects):
-        conn, n = None, 0
+        conn, n, used = None, 0, None
         try:
             while not done.is_set():
                 if not conn or reconnects:
-                    conn = connect(name)
-                    assert (reply := conn("AUTH", "shop", password)) == "OK", reply
+                    conn, used = connect(name), None
+                if used != password:
+                    assert (reply := conn("AUTH", "shop", used := password)) == "OK", reply
                 keys, n = [f"n{{{r}/{name}{reconnects}{i}}}" for r in c.regions for i in range(4)], n + 1
                 replies = conn.pipeline([(verb, k) for k in keys for verb in ("INCR", "GET")])
                 assert replies == [n, str(n)] * len(keys), replies
@@ -53,9 +55,12 @@ with real(tls=True, shards=3) as c:
         t.start()
     new = subprocess.run([c.binary, "hash-password"], input="battery-staple", capture_output=True, text=True).stdout.strip()
     change("two passwords", f'password_hash = "{c.hash}"', f'password_hashes = ["{c.hash}", "{new}"]')
-    password = "battery-staple"
+    password, left = "battery-staple", connect("west-1")
+    need(left("AUTH", "shop", PASSWORD) == "OK", "the old password failed beside the new")
+    time.sleep(3)  # for the programs to move
     change("the new password alone", f'["{c.hash}", ', "[")
     old_works, renewed = connect("west-1")("AUTH", "shop", PASSWORD) == "OK", served()
+    need("NOAUTH" in str(left("GET", "k")) and left("AUTH", "shop", password) == "OK", "a connection outlasted its password")
     own, outside = 'cert_file = "cert.pem"\nkey_file = "key.pem"\n', f'cert_file = "{c.dir}/{{name}}.pem"\nkey_file = "{c.dir}/{{name}}.key"\n'
     change("two authorities", "[[region]]", f'[peer_tls]\nca_file = "{c.dir}/both.pem"\n{own}[[region]]')
     change("certificates from outside", own, f"{outside}[client_tls]\n{outside}")
