@@ -56,6 +56,8 @@ type Question struct {
 	// Heir asks for the Legacy. The sender's own comes with its Last.
 	Heir   bool
 	Legacy Legacy
+	// Unheard are the nodes that the sender has no answer from. The others answer for them, from their lists.
+	Unheard []topology.NodeID
 }
 
 // Code implements wire.Value.
@@ -70,6 +72,9 @@ func (m *Question) Code(c *wire.Codec) {
 	})
 	c.Bool(&m.Heir)
 	m.Legacy.Code(c)
+	if c.Since(8) {
+		wire.Ints(c, &m.Unheard, maxUnheard)
+	}
 }
 
 // An Answer is for the Question with some run and serial.
@@ -150,6 +155,8 @@ const (
 	sweepInterval = time.Second
 	// doubtInterval is how often a claim in doubt is made again.
 	doubtInterval = 25 * time.Millisecond
+	// maxUnheard is far more nodes than a region has.
+	maxUnheard = 1 << 16
 )
 
 // An Exchange joins a ledger to those of the region's other nodes. It is a state machine without goroutines.
@@ -176,7 +183,9 @@ type Exchange struct {
 	waiting []waiter
 	round   *round
 	// silent nodes are not waited for until they have been heard again.
-	silent  []topology.NodeID
+	silent []topology.NodeID
+	// unheard nodes missed the latest round that any answered, and have sent nothing since.
+	unheard []topology.NodeID
 	sweepAt time.Duration
 	left    bool
 	// inherited says that a round has brought the other nodes' legacies.
@@ -208,11 +217,18 @@ type round struct {
 
 func (r *round) alone() bool { return len(r.restarts) == 0 && len(r.awaited) > 0 }
 
+// overlooked reports whether a node has not answered, and the others were not asked to answer for it.
+func (r *round) overlooked() bool {
+	q := r.question
+	unnamed := func(id topology.NodeID) bool { return !slices.Contains(q.Unheard, id) }
+	return (q.Survey || len(q.Claims) > 0) && slices.ContainsFunc(r.awaited, unnamed)
+}
+
 func (r *round) take(a *Answer) {
 	r.suspects, r.met, r.doubted = append(r.suspects, a.Suspects...), append(r.met, a.Met...), append(r.doubted, a.Doubted...)
 }
 
-// Ask calls done once each of the other nodes has answered, or is down or silent.
+// Ask calls done once each of the other nodes has answered, or is down or silent and the rest have answered for it.
 func (e *Exchange) Ask(r Request, done func(Report)) {
 	e.waiting, e.left = append(e.waiting, waiter{r, e.Env.Random() | 1, e.Env.Now(), done}), e.left || r.Last
 	e.advance()
@@ -250,7 +266,7 @@ func (e *Exchange) isHeir() bool { return !e.Gateway && !e.inherited }
 func (e *Exchange) Receive(from topology.NodeID, message wire.Value) {
 	l, now := e.Ledger, e.Env.Now()
 	isSender := func(id topology.NodeID) bool { return id == from }
-	e.silent = slices.DeleteFunc(e.silent, isSender)
+	e.silent, e.unheard = slices.DeleteFunc(e.silent, isSender), slices.DeleteFunc(e.unheard, isSender)
 	switch m := message.(type) {
 	case *Question:
 		if m.Gateway {
@@ -284,8 +300,9 @@ func (e *Exchange) answer(q *Question, fromAfar bool) *Answer {
 		a.Restarted = max(now-e.StartedAt, 1)
 	}
 	if q.Survey {
-		a.Suspects = l.suspects(now)
+		a.Suspects = l.suspects(q.Unheard, now)
 	}
+	l.loseClaimed(q.Unheard, q.Claims)
 	if a.Met, a.Doubted = l.judge(q.Claims, fromAfar, now); q.Heir {
 		a.Legacy = l.bequeath(now)
 	}
@@ -318,6 +335,7 @@ func (e *Exchange) begin() {
 	n := min(len(e.waiting), MaxOpen)
 	r := &round{waiters: e.waiting[:n:n], awaited: e.Peers()}
 	r.question = r.ask(Question{List: e.Ledger.list(e.Env.Now()), Last: e.left, Gateway: e.Gateway, Heir: e.isHeir()})
+	r.question.Unheard = slices.Clone(e.unheard)
 	e.round, e.waiting = r, slices.Clone(e.waiting[n:])
 	if e.toldAt = e.Env.Now(); e.left {
 		if !e.Gateway {
@@ -348,6 +366,9 @@ func (e *Exchange) end() {
 	alone := r.alone()
 	if e.inherited = e.inherited || len(r.restarts) > 0; alone {
 		e.toldAt -= Memory // so that a gateway goes on telling of every open WATCH
+	} else if e.unheard = slices.Clone(r.awaited); r.overlooked() {
+		e.waiting = append(r.waiters, e.waiting...)
+		return
 	}
 	own := e.answer(r.ask(Question{}), false) // with the ages of this moment
 	if r.take(own); !e.Gateway {

@@ -162,13 +162,15 @@ func (l *Ledger) forget(run uint64, over func(*loss) bool) {
 	}
 }
 
-// sweep forgets the losses that are over. If there are very many, none waits for a first transaction.
+// sweep forgets the losses that are over. If there are very many, none waits for a first transaction, and other
+// processes' go first.
 func (l *Ledger) sweep(now time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.sweepGateways(now)
-	crowded := l.count > 4*MaxOpen
-	for run := range l.lost {
+	total := l.count
+	for run, losses := range l.lost {
+		crowded := len(losses) > 4*MaxOpen || total > 4*MaxOpen && run != l.run
 		l.forget(run, func(s *loss) bool {
 			s.begin(now)
 			if run == l.run && now-s.since >= RefusalTime && now-s.since < 2*RefusalTime {
@@ -210,12 +212,18 @@ func (l *Ledger) hear(from topology.NodeID, list List) {
 	if old := l.others[from]; old.Run == list.Run && old.Serial > list.Serial {
 		return
 	}
-	if l.others[from] = list; l.lost[list.Run] != nil { // it had only stood still, and knows which have ended
+	for _, e := range list.Entries {
+		if e.Lost { // and is remembered here too, as that node may fail before the transaction comes
+			l.lose(list.Run, e)
+			l.lost[list.Run][e.ID].Lost = true
+		}
+	}
+	if l.others[from] = list; l.lost[list.Run] != nil { // if it was only taken for down, it knows which have ended
 		listed := make(map[uint64]bool)
 		for _, e := range list.Entries {
 			listed[e.ID] = true
 		}
-		l.forget(list.Run, func(s *loss) bool { return !listed[s.ID] })
+		l.forget(list.Run, func(s *loss) bool { return !s.Lost && !listed[s.ID] })
 	}
 }
 
@@ -232,10 +240,35 @@ func (l *Ledger) loseUnless(node topology.NodeID, run uint64) {
 	}
 }
 
-// suspects returns the buckets in which a claim could be met.
-func (l *Ledger) suspects(now time.Duration) (all []Bucket) {
+// loseClaimed takes for lost what some nodes have told of, in the keys of some claims.
+func (l *Ledger) loseClaimed(nodes []topology.NodeID, claims []Claim) {
+	if len(nodes) == 0 {
+		return
+	}
+	claimed := make(map[Key]bool)
+	for _, claim := range claims {
+		claimed[claim.Key] = true
+	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	for _, id := range nodes {
+		for _, e := range l.others[id].Entries {
+			if claimed[e.Key] {
+				l.lose(l.others[id].Run, e)
+			}
+		}
+	}
+}
+
+// suspects returns the buckets in which a claim could be met, if its sender does not hear some nodes.
+func (l *Ledger) suspects(unheard []topology.NodeID, now time.Duration) (all []Bucket) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, id := range unheard {
+		for _, e := range l.others[id].Entries {
+			all = append(all, e.Key.Bucket())
+		}
+	}
 	for _, w := range l.open {
 		all = append(all, w.Key.Bucket())
 	}

@@ -19,6 +19,8 @@ type region struct {
 	nodes  [3]*node
 	mail   []func()
 	lossy  bool
+	// cut has the ends of a link that carries nothing.
+	cut [2]*node
 }
 
 type node struct {
@@ -50,6 +52,9 @@ func (r *region) Now() time.Duration { return r.now }
 func (r *region) Random() uint64     { return r.random.Uint64() }
 
 func (n *node) Send(to topology.NodeID, message wire.Value) {
+	if slices.Contains(n.cut[:], n) && slices.Contains(n.cut[:], n.nodes[to]) {
+		return
+	}
 	for range 1 + n.random.IntN(2) {
 		if !n.lossy || n.random.IntN(5) > 0 {
 			n.mail = append(n.mail, func() {
@@ -359,5 +364,50 @@ func TestANodeThatRestartsLearnsOfTheOthersOpenWatches(t *testing.T) {
 		if !r.nodes[seed%3].refuses(7) {
 			t.Fatalf("seed %d: its transaction runs", seed)
 		}
+	}
+}
+
+func TestAGatewayRefusesTheTransactionOfAWatchWhoseNodeOnlyItMisses(t *testing.T) {
+	for name, fate := range map[string]func(n, gateway *node){
+		"has just died":   func(n, _ *node) { n.still = true },
+		"is out of reach": func(n, gateway *node) { n.cut = [2]*node{n, gateway} },
+	} {
+		for seed := range uint64(50) {
+			r := newRegion(seed)
+			gateway := r.withGateway()
+			r.nodes[0].watch(7, false)
+			fate(r.nodes[0], gateway)
+			if seed%2 == 0 { // so that it knows beforehand
+				gateway.ask(Request{})
+			}
+			if !gateway.ask(Request{Claim: 7, Opening: true, Age: r.since(r.now)}).Met || gateway.ask(Request{Claim: 8}).Met {
+				t.Fatalf("seed %d: the node %s, and the gateway does not refuse just its transaction", seed, name)
+			}
+		}
+	}
+}
+
+func TestANodeRefusesTheTransactionOfAWatchBeyondACutLink(t *testing.T) {
+	for seed := range uint64(50) {
+		r := newRegion(seed)
+		r.cut = [2]*node{r.nodes[0], r.nodes[1]}
+		r.nodes[0].watch(7, true)
+		r.nodes[0].watch(8, false)
+		if !r.nodes[1].refuses(7) || r.nodes[1].refuses(9) {
+			t.Fatalf("seed %d: it does not refuse just that transaction", seed)
+		}
+		if r.nodes[2].refuses(8) {
+			t.Fatalf("seed %d: a node that hears all refuses a transaction beside a sound WATCH", seed)
+		}
+	}
+}
+
+func TestALostWatchOutlastsItsNodesLaterCrash(t *testing.T) {
+	r := newRegion(1)
+	r.nodes[0].Ledger.Lose(r.nodes[0].watch(7, false))
+	r.run(3 * RefusalTime)
+	r.nodes[0].still, r.nodes[0].down = true, true
+	if !r.nodes[1].refuses(7) || r.nodes[2].refuses(7) {
+		t.Error("it does not have just its next transaction refused")
 	}
 }
