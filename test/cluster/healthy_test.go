@@ -12,7 +12,7 @@ import (
 func TestAnOrdinaryDay(t *testing.T) {
 	w := start(t)
 	w.run("a checkout works from every region", checkoutFromEveryRegion)
-	w.run("the manual's recipe for orders works", manualsRecipe)
+	w.run("the manual's recipes work", manualsRecipes)
 	w.run("a cluster client finds its way", clusterClient)
 	w.run("a write waits for a second region", writeWaitsForASecondRegion)
 	w.run("pipelined increments keep their order", pipelinedIncrements)

@@ -45,6 +45,15 @@ func TestKeysAreCounted(t *testing.T) {
 	each("SET", "order", "shipped")
 	w.expectKeys(usWest, 2*n, 0)
 
+	each("SET", "lock", 1, "PX", 100)
+	w.eventually("expired keys to leave the count, though nobody reads them", func() error {
+		size, err := w.at(usWest).DBSize(w.Context()).Result()
+		if err == nil && size != int64(2*n) {
+			err = fmt.Errorf("DBSIZE is %d, want %d", size, 2*n)
+		}
+		return err
+	})
+
 	leader := w.leaderOf(usWest, keys[0])
 	other := w.followersOf(usWest, leader)[0]
 	w.fault("kill", leader)
