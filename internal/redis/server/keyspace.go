@@ -7,14 +7,13 @@ import (
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/redis/keyspace"
 	"github.com/homestead-db/homestead/internal/redis/resp"
-	"github.com/homestead-db/homestead/internal/redis/slotmap"
 	"github.com/homestead-db/homestead/internal/storage/keycount"
 )
 
 // countedShards returns those that this connection takes to be the database. A cluster client adds up what its masters say.
 func (c *conn) countedShards() []topology.Shard {
 	o, shards := &c.server.options, c.server.keyspace.Shards()
-	if layout := o.Backend.Layout(); c.routing != nil && layout.Direct && c.dialect() != slotmap.OneMaster {
+	if layout := o.Backend.Layout(); c.routing != nil && layout.Direct && !c.seesOneMaster() {
 		return slices.DeleteFunc(shards, func(s topology.Shard) bool { return layout.Shards[s].Primary.Node != o.Self.ID })
 	}
 	return shards

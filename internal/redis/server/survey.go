@@ -9,8 +9,23 @@ import (
 	"github.com/homestead-db/homestead/internal/redis/resp"
 )
 
+// A client with several masters may scan each of them, or only one, and no node can tell which. A whole scan would give
+// the first every key many times, and a partial one would hide keys from the second. So it is refused, unless the client
+// has asked for a map with one master by its name. journal/bugs/clients/cluster-scan-repeats-keys.md has the alternatives.
+const (
+	scannerName = "scanner"
+
+	errScanOfMasters refusal = "ERR SCAN on a cluster port could repeat or miss keys: " +
+		"scan with a cluster client whose client name is '" + scannerName + "', or with a standalone client on the usual port"
+)
+
+func (c *conn) isScanner() bool { return c.identity.Load().Name == scannerName }
+
 // survey runs a step of SCAN.
 func (c *conn) survey(args [][]byte) error {
+	if c.routing != nil && !c.seesOneMaster() {
+		return errScanOfMasters
+	}
 	slot, err := command.SurveySlot(args)
 	if err != nil {
 		return err

@@ -28,3 +28,29 @@ func TestScanAsksTheHomeAboutKeysThatSeemOverdue(t *testing.T) {
 		p.expect(want, "PONG")
 	}
 }
+
+func TestAClusterPortScansOnlyForAClientWithOneMaster(t *testing.T) {
+	r := startRoutedRig(t, nil)
+	const scan, whole = "SCAN 0 MATCH {u}* -> ", `["0" ["{u}k"]]`
+	r.anyKey.dial().play("SET {u}k v -> OK")
+	for _, library := range []string{"redis-py", "ioredis"} {
+		r.dialNamed(library).play(scan + whole)
+	}
+	for _, library := range []string{"", "go-redis", "rueidis", "node-redis", "jedis"} {
+		r.dialNamed(library).play(scan + "-" + string(errScanOfMasters))
+		r.anyKey.dialNamed(library).play(scan + whole)
+	}
+}
+
+func TestAScannerIsShownOnlyThePortForEveryKey(t *testing.T) {
+	r := startRoutedRig(t, nil)
+	for _, port := range []*rig{r.rig, r.anyKey} {
+		for _, library := range []string{"", "go-redis", "rueidis", "node-redis", "redis-py", "ioredis"} {
+			port.dialNamed(library).play(`
+				CLIENT SETNAME scanner -> OK
+				CLUSTER SLOTS -> [[0 16383 ["127.0.0.1" 3 "…" []]]]
+				CLUSTER SHARDS -> [["slots" [0 16383] "nodes" [["id" "…" "port" 3 …]]]]
+				CLUSTER NODES -> "… 127.0.0.1:3@0 myself,master - 0 0 1 connected 0-16383\n"`)
+		}
+	}
+}

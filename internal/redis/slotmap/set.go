@@ -14,6 +14,8 @@ type Set struct {
 	// A client that routes by slot counts on MOVED and CROSSSLOT, which only the cluster port sends. Unless every
 	// node has one, it is left no choice: its map gives all slots to the port that it asks at.
 	OfAnyKeyPort, OfClusterPort func() *Map
+	// Sole gives all slots to this process's port for every key.
+	Sole func() *Map
 	// Leaders names the ports that take every key.
 	Leaders func() *Map
 	// OmitSelf says that every shard goes to another node's cluster port.
@@ -26,7 +28,8 @@ func NewSet(cluster *topology.Cluster, self topology.Node, secure bool, layout *
 		return Source{Cluster: cluster, Self: topology.Endpoint{Node: self.ID, Addr: addr}, Secure: secure}
 	}
 	whole := func(addr string) func() *Map { return sync.OnceValue(source(addr).Whole) }
-	set := &Set{Layout: layout, OfAnyKeyPort: whole(self.ClientAddr), OfClusterPort: whole(self.ClusterAddr)}
+	sole := whole(self.ClientAddr)
+	set := &Set{Layout: layout, Sole: sole, OfAnyKeyPort: sole, OfClusterPort: whole(self.ClusterAddr)}
 	if layout.Direct {
 		set.OfAnyKeyPort = sync.OnceValue(func() *Map {
 			s := source(cmp.Or(self.ClusterAddr, self.ClientAddr))

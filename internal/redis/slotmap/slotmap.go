@@ -144,6 +144,9 @@ func (m *Map) serving() []*primary {
 	return m.primaries
 }
 
+// NodeFor returns the node that a client's host is given for all slots, unless it is to stay with another.
+func (m *Map) NodeFor(clientHost string) topology.NodeID { return m.servingFor(clientHost)[0].node }
+
 // servingFor returns the primaries that have slots, in an order that spreads clients' hosts over them.
 // All nodes pick the same, and few hosts change their first when one comes or goes.
 func (m *Map) servingFor(clientHost string) []*primary {

@@ -99,33 +99,39 @@ const maxSpares = 5
 // AppendWithSpares is AppendSole for redis-py, which forgets the nodes that it was given in favour of those in its map, and
 // routes by the first claim. Last claims name spares for it to ask. A client that is to stay gets the process that answers.
 //
-// The very last has its node's other port as a replica, as every spare may be gone by the time that the node stops. If there
-// is no spare, it has those of the nodes without slots too. Such a port is never a primary in these maps, which matters as
-// asyncio's client keeps the role under which it first met an address.
+// It sends SCAN and DBSIZE to every primary, so the spares are replicas. But asyncio's client keeps the role under which it
+// first met an address. So they are the ports for every key, which are never primaries in a map that names cluster ports.
+// In any other map, the spares have to be primaries.
 func (m *Map) AppendWithSpares(out []byte, clientHost string, stay, resp3 bool) []byte {
 	nodes := m.servingFor(clientHost)
 	if self := m.primaries[0]; stay {
 		nodes = slices.Insert(slices.DeleteFunc(nodes, func(p *primary) bool { return p == self }), 0, self)
 	}
-	nodes = nodes[:min(len(nodes), 1+maxSpares)]
-	spares := slices.Collect(slices.Chunk(nodes[1:], 1))
-	last, owners := nodes[:1:1], nodes[:1:1]
-	if len(spares) == 0 {
-		owners = append(owners, m.idle[:min(len(m.idle), maxSpares)]...)
+	own, others := nodes[0], nodes[1:min(len(nodes), 1+maxSpares)]
+	spares := slices.Collect(slices.Chunk(others, 1))
+	if m.otherPorts != nil {
+		spares = [][]*primary{m.withOtherPorts(own, others)}
 	}
-	for _, p := range owners {
-		if other := m.otherPorts[p.node]; other != nil && other.id != p.id && !slices.Contains(last, other) {
-			last = append(last, other)
-		}
-	}
-	if len(last) > 1 {
-		spares = append(spares, last)
-	}
-	out = appendClaim(resp.AppendArray(out, 1+len(spares)), topology.SlotRange{End: topology.Slots}, resp3, nodes[0])
+	out = appendClaim(resp.AppendArray(out, 1+len(spares)), topology.SlotRange{End: topology.Slots}, resp3, own)
 	for _, spare := range spares {
 		out = appendClaim(out, topology.SlotRange{End: 1}, resp3, spare...)
 	}
 	return out
+}
+
+// withOtherPorts returns a primary, and then some others' ports for every key. Its own follows, as they may all be gone
+// by the time that it stops. If there are no others, those of the nodes without slots come last.
+func (m *Map) withOtherPorts(own *primary, others []*primary) []*primary {
+	ports, owners := []*primary{own}, append(slices.Clip(others), own)
+	if len(others) == 0 {
+		owners = append(owners, m.idle[:min(len(m.idle), maxSpares)]...)
+	}
+	for _, p := range owners {
+		if other := m.otherPorts[p.node]; other != nil && other.id != p.id && !slices.Contains(ports, other) {
+			ports = append(ports, other)
+		}
+	}
+	return ports
 }
 
 func appendClaim(out []byte, slots topology.SlotRange, resp3 bool, nodes ...*primary) []byte {

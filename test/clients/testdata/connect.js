@@ -12,7 +12,8 @@ async function connect() {
   }
   const { createClient, createCluster } = require("redis");
   const url = `redis://${host}:${port}`;
-  const client = cluster ? createCluster({ rootNodes: [{ url }] }) : createClient({ url });
+  const defaults = process.env.CLIENT_NAME && { name: process.env.CLIENT_NAME };
+  const client = cluster ? createCluster({ rootNodes: [{ url }], defaults }) : createClient({ url });
   await client.on("error", ignore).connect();
   return { client, send: (words) => (cluster ? client.sendCommand(words[1], false, words) : client.sendCommand(words)) };
 }

@@ -1,5 +1,5 @@
-"""redis-py's cluster client sends a plain dbsize() to one node, which counts only its own slots. --valkey shows the same on a
-Valkey Cluster of three primaries. --control asks all the primaries. Needs redis-py 7.4."""
+"""redis-py's cluster client sends a plain dbsize() to one node, which must count all keys. With --valkey, a
+Valkey Cluster of three primaries counts only that node's slots. --control asks all the primaries. Needs redis-py 7.4."""
 from lib.real import *
 from lib.valkey import valkey
 import redis
@@ -7,10 +7,11 @@ import redis
 
 def trial(port):
     client = redis.RedisCluster(host="127.0.0.1", port=port)
+    keys = redis.Redis(host="127.0.0.1", port=port).dbsize() + 33
     for i in range(33):
         client.set(f"cart:{{west/{i}}}", 1)
-    print("of 33 keys, it counts", count := client.dbsize(target_nodes=client.PRIMARIES) if "--control" in sys.argv else client.dbsize())
-    sys.exit(count != 33)
+    print(f"of {keys} keys, it counts", count := client.dbsize(target_nodes=client.PRIMARIES) if "--control" in sys.argv else client.dbsize())
+    sys.exit(count != keys)
 
 
 if "--valkey" in sys.argv:
