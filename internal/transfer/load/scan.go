@@ -61,6 +61,9 @@ func (s *Server) atAnyNode(ask func(*redis.Client) error) error {
 	if err != nil {
 		s.turn.CompareAndSwap(turn, turn+1)
 	}
+	if redis.HasErrorPrefix(err, "SCAN on a cluster port") { // which only the seed can be, so this is no answer
+		return errors.New(err.Error())
+	}
 	return err
 }
 
