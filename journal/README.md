@@ -64,11 +64,13 @@ This index is generated from the files' titles, by `go test ./test/manual -updat
 - [Lua scripts](decisions/lua.md)
 - [Rewriting the manual](decisions/manual.md)
 - [When no copy covers every lane](decisions/merging.md)
+- [A missing group always resumes with a gap](decisions/missing-groups.md)
 - [Model checking: three small models, bounded by faults](decisions/model-checking.md)
 - [When to move a traveller's home](decisions/moving-homes.md)
 - [Peers need no name server](decisions/name-servers.md)
 - [Preparing the log's next segment](decisions/next-segment.md)
 - [Giving no client a cause to resend](decisions/no-cause-to-resend.md)
+- [Clients that await their pipelines are not redirected](decisions/no-redirect-for-pipelines.md)
 - [The node's log: segments, not Pebble](decisions/node-log.md)
 - [ONCE ids in files that go by date](decisions/once-files.md)
 - [Sharing out open files](decisions/open-files.md)
@@ -84,6 +86,7 @@ This index is generated from the files' titles, by `go test ./test/manual -updat
 - [A reactor for each core](decisions/reactors.md)
 - [A redirected request keeps its place](decisions/redirects-keep-their-place.md)
 - [One record for a call, and waits that events end](decisions/request-path.md)
+- [Folders up to format 5 open only through a restore in place](decisions/restoring-in-place.md)
 - [Returns](decisions/returns.md)
 - [Revoking a removed member](decisions/revocation.md)
 - [Rounds on a grid, and hedged commits](decisions/rounds.md)
@@ -163,6 +166,7 @@ This index is generated from the files' titles, by `go test ./test/manual -updat
 - [A fast region's last writes were left out of a backup's moment](bugs/backups/fast-region-is-left-out-of-a-backup.md)
 - [A restore's fence took every gateway out of its Service](bugs/backups/fence-makes-gateways-unready.md)
 - [A running gateway made restored nodes erase their backup](bugs/backups/gateway-erases-a-restore.md)
+- [An erasure that was given up hid a user's later writes](bugs/backups/given-up-erasure-hides-a-user.md)
 - [A restore that was given up erased new writes, or left its note](bugs/backups/given-up-restore-erases-new-writes.md)
 - [After `HS.FENCE OFF`, each half-written user needed a restore of their own](bugs/backups/given-up-restore-strands-users.md)
 - [Clients could read a user who was half restored](bugs/backups/half-restored-user-is-read.md)
@@ -177,6 +181,7 @@ This index is generated from the files' titles, by `go test ./test/manual -updat
 - [An order gave up a backup that had just been restored](bugs/backups/order-passes-over-a-restore.md)
 - [Two runs of one restore got in each other's way](bugs/backups/overlapping-restores.md)
 - [A paused restore overwrote later writes](bugs/backups/paused-restore-overwrites-writes.md)
+- [Pruning stuck where deleting a missing object gives 404](bugs/backups/pruning-sticks-on-google.md)
 - [Pruning deleted the moment that a restore was reading](bugs/backups/pruning-stops-a-long-restore.md)
 - [Pruning deleted the last moment that all shards had](bugs/backups/pruning-takes-the-latest-moment.md)
 - [`--replace` passed over users whose keys had all expired](bugs/backups/replace-passes-over-expired-keys.md)
@@ -200,6 +205,7 @@ This index is generated from the files' titles, by `go test ./test/manual -updat
 - [A resumed restore read another state](bugs/backups/resumed-restore-read-another-state.md)
 - [A second erasure kept a user from a catch-up](bugs/backups/second-erasure-keeps-a-user-from-a-catch-up.md)
 - [Tokens outlived a restore, and a removed member](bugs/backups/tokens-outlive-a-restore.md)
+- [Two commands had unsafe defaults](bugs/backups/two-unsafe-defaults.md)
 - [A write without a date was in every earlier moment](bugs/backups/undated-writes-join-earlier-moments.md)
 - [A node without its share took the backup onto its own disk](bugs/backups/unmounted-share-takes-the-backup.md)
 - [An upgrade from v0.3.0 ate a backup, or deleted the store](bugs/backups/upgrades-and-backups.md)
@@ -219,8 +225,9 @@ This index is generated from the files' titles, by `go test ./test/manual -updat
 - [A missing file of keys, or an unmounted share, passed for lost objects](bugs/buckets/missing-credentials-pass-for-lost-objects.md)
 - [A node was ready before it had found its objects missing](bugs/buckets/ready-without-its-objects.md)
 - [A node that returns to a former bucket takes itself for a clone](bugs/buckets/return-to-a-former-bucket.md)
-- [An unmounted share passed for lost objects behind a link, and still does on top of another mount](bugs/buckets/share-behind-a-link-passes-for-lost-objects.md)
+- [An unmounted share passed for lost objects](bugs/buckets/share-behind-a-link-passes-for-lost-objects.md)
 - [The sweep deleted objects that other folders needed](bugs/buckets/sweep-deleted-other-folders-objects.md)
+- [A bucket with versioning kept erased users, and nothing said so](bugs/buckets/versioning-keeps-erased-users.md)
 
 ## Bugs: clients
 
@@ -270,7 +277,7 @@ This index is generated from the files' titles, by `go test ./test/manual -updat
 - [The Go client kept to a dead region's gateway](bugs/clients/go-client-keeps-to-a-gateway.md)
 - [The Go client misjudged a frozen region, a settled write and closed connections](bugs/clients/go-client-misjudges.md)
 - [The Go client never left a cut-off region if its user had patterns](bugs/clients/go-client-with-patterns-stays.md)
-- [go-redis's unawaited writes change places when a lead moves (open)](bugs/clients/go-redis-async-writes-are-reordered.md)
+- [go-redis's unawaited writes change places when a lead moves](bugs/clients/go-redis-async-writes-are-reordered.md)
 - [With ioredis's `keyPrefix`, a guard tested another key than the write changed](bugs/clients/guard-misses-the-prefix.md)
 - [An asyncio client that was idle through a restart repeated its next burst](bugs/clients/idle-asyncio-client-repeats-a-burst.md)
 - [An idle gateway's first write to each shard ended in `UNKNOWN` after its region had died](bugs/clients/idle-gateway-misses-its-regions-death.md)
@@ -280,6 +287,7 @@ This index is generated from the files' titles, by `go test ./test/manual -updat
 - [ioredis reorders unawaited writes when its node stops](bugs/clients/ioredis-reorders-at-a-stop.md)
 - [An ioredis transaction ran without its `WATCH` at a clean stop](bugs/clients/ioredis-runs-unguarded-at-a-stop.md)
 - [A restart reorders iovalkey's unawaited writes](bugs/clients/iovalkey-reorders-at-a-restart.md)
+- [A refused `EVAL_RO` without keys could be sent again out of order](bugs/clients/keyless-script-is-resent-by-rueidis.md)
 - [Requests behind a `WATCH` and its `EXEC` were answered late](bugs/clients/late-behind-a-watch.md)
 - [A gateway that had reached no node blamed missing folders](bugs/clients/lone-gateway-blames-folders.md)
 - [The first write of a long pipeline landed behind its last](bugs/clients/long-pipeline-forgets-its-redirect.md)
@@ -345,6 +353,7 @@ This index is generated from the files' titles, by `go test ./test/manual -updat
 - [A purge counted as done while a reader kept the old tables](bugs/erasure/a-reader-keeps-erased-tables.md)
 - [A trickle of entries kept an erased value in the logs](bugs/erasure/a-trickle-delays-the-purge-of-logs.md)
 - [Two copies of a user's values outlived their erasure](bugs/erasure/copies-outlive-an-erasure.md)
+- [An erasing transaction kept the values that it had read](bugs/erasure/erasing-transaction-kept-values.md)
 - [Erasing a bank dropped a table of the other](bugs/erasure/erasure-drops-a-table.md)
 - [An erasure in the new cluster cost a restore its sends](bugs/erasure/erasure-in-a-new-cluster-drops-sends.md)
 - [`HS.ERASE` stored a name of any size for good](bugs/erasure/erasure-of-a-huge-name.md)
@@ -357,6 +366,7 @@ This index is generated from the files' titles, by `go test ./test/manual -updat
 - [Pacing could keep erased data past a day](bugs/erasure/paced-purge.md)
 - [Purges that missed data, and erasures that stopped a shard](bugs/erasure/purges-that-missed-data.md)
 - [A restore's repeated erasures went too far](bugs/erasure/repeated-erasures-go-too-far.md)
+- [An erasure that was told again hid later writes from a feed](bugs/erasure/retold-erasure-hid-later-writes.md)
 - [A script that named another partition erased its own](bugs/erasure/script-erases-its-own-partition.md)
 - [A send under way revived an erased receiver](bugs/erasure/send-revives-an-erased-receiver.md)
 - [A value that was sent outlasted its receiver's erasure](bugs/erasure/sent-value-outlasts-an-erasure.md)
@@ -618,6 +628,7 @@ This index is generated from the files' titles, by `go test ./test/manual -updat
 - [`acl_check_cmd` ignored a user's patterns](bugs/security/acl-check-cmd.md)
 - [A busy node refused a right password](bugs/security/busy-node-refuses-a-password.md)
 - [Certificates expired without notice](bugs/security/certificates-expire-unannounced.md)
+- [Connections outlasted a leaked password](bugs/security/connections-outlast-a-password.md)
 - [`init` replaced every copy of the backup's key](bugs/security/init-replaces-a-secret.md)
 - [`init` swapped two nodes' ids, and took a region of two](bugs/security/init-swaps-ids.md)
 - [A limited user got another's reply, counted all keys, and moved whole partitions](bugs/security/limited-user-reaches-further.md)
@@ -681,6 +692,7 @@ This index is generated from the files' titles, by `go test ./test/manual -updat
 - [A client that comes before an import has ended reads keys as absent](bugs/transfer/early-client-of-an-import.md)
 - [A hash without fields stopped an import](bugs/transfer/empty-hash-stops-an-import.md)
 - [An exported stream crashed Valkey](bugs/transfer/export-crashes-valkey.md)
+- [An export dropped money in flight, and exited with 0](bugs/transfer/export-drops-a-send.md)
 - [An export gave a group a false lag](bugs/transfer/export-gives-a-false-lag.md)
 - [An export wrote dates that no parser reads](bugs/transfer/export-of-a-very-late-expiry.md)
 - [A following import deleted a hash whose field expired](bugs/transfer/follow-deletes-a-key-it-cannot-take.md)

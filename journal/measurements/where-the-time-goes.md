@@ -8,3 +8,86 @@ A 32-core host carries at most 2,200,000 operations a second, and has room for n
 2. Which machines are last, and why?
 
 The smallest cluster that should carry this load has 48 nodes of six cores, as 48 of four refused 15% of the burst. Twenty generators of four cores can send it.
+
+## v0.8.0
+
+One run of affb8150, with TLS and 48 shards, on AMD EPYC virtual machines. The workload is the reference with JSON orders: 60 s of the peak, eu-north dead for 30 s, 120 s more of the peak, and the burst. **The burst was cut to five minutes,** to spare the machines. No answer was wrong, with 60 million reads in the audit. The run cost 109 core-hours.
+
+Each machine's `/proc/stat`, `/proc/diskstats` and threads' `schedstat` were read every 2 s, and its `/metrics` every 10 s. All nodes were profiled for 10 s at the peak and in the burst. A sleep of 4 ms, repeated on each machine, timed its stalls.
+
+The job has a fixed rate, so what it takes is cores and waits. The limit on cores is 27 µs for a write over all twelve copies and 1.4 µs for a read, estimated from [the unit costs](roofline.md), without TLS. The limit on a write's wait is the round trip of 60 ms to the partner, a local one of 2 ms and a sync.
+
+| | The limit | Peak | Region away | Its return | Burst |
+|---|--:|--:|--:|--:|--:|
+| Cores of all nodes | 12, or 29 in the burst | 69 | | | 115 |
+| Times the limit | | **5.6** | | | **4.0** |
+| Write p50; p99, ms | 63 in the US | 88; 314 | 119; refused | 97; refused | 128; refused |
+| Read p50; p99, ms | 2 | 9; 159 | 16; refused | 11; refused | 19; 1,090 |
+| Writes refused | None | 0.11% | 9.0% | 3.5% | 5.1% |
+| Reads refused | None | None | 4.0% | 1.2% | 0.44% |
+
+The phases that end:
+
+| Seconds until done | Half | 90% | The last | Why it was last |
+|---|--:|--:|--:|---|
+| Preload, by generator | 79 | 85 | 90 | Not traced. The tail is 5 s. |
+| A bid for the dead region's lane, by shard | 1.4 | 2.0 | 2.1 | Not traced. All were writable at 2.6 s. |
+| Catching up after 30 s away, by node, sampled every 10 s | 40 | 60 | 60 | The generator saw all ready at 52 s. Those nodes had 2.3 cores idle, and their busiest reactor was 60% busy, so they seem to have waited for the others' logs. |
+| Audit, by generator | 16.9 | 18.0 | 18.4 | There is no tail. |
+
+Where a machine's six cores went, as the mean of all 48:
+
+| Cores | Peak | Burst |
+|---|--:|--:|
+| **Computing,** in the node, by its profile | 0.82 | 1.79 |
+| &emsp;Running and answering writes | 0.16 | 0.42 |
+| &emsp;Applying | 0.15 | 0.34 |
+| &emsp;Checkpoints and merges | 0.12 | 0.52 |
+| &emsp;Raft, lanes and host | 0.15 | 0.18 |
+| &emsp;Parsing, reading and replying | 0.22 | 0.30 |
+| **Sending,** in the node: clients; peers | 0.11; 0.14 | 0.14; 0.18 |
+| Sending, in the machine's tunnel; in interrupts | 0.56; 0.24 | 0.64; 0.25 |
+| Sleeping and waking | 0.11 | 0.13 |
+| **On disk:** the log's calls; idle with a request under way | 0.09; 0.12 | 0.09; 0.08 |
+| Taken by the host | 0.96 | 0.65 |
+| **Idle** | 2.22 | 1.51 |
+| The node's threads that were runnable and not running | 1.05 | **3.19** |
+
+The rest is the kernel's own threads and the sampler. A disk wrote 24 and 59 MB/s, and was busy for a quarter of the time. A node sent 3,600 and 4,100 frames a second.
+
+What a write waited for, as the mean over nodes:
+
+| ms | Peak | Burst |
+|---|--:|--:|
+| From its arrival to its proposal | 9 | 43 |
+| The home's commit, beside the crossing | 12 | 23 |
+| The partner's commit | 12 | 24 |
+| Out, back and applying, beyond the round trip | 9 | 14 |
+| One sync of the log, as the node times it | 3.1 | 5.2 |
+
+### Why the slow ones were slow
+
+In the burst, five nodes made 37% of the refusals, and half of them 93%. This compares those five with the others, and gives each figure's correlation with a node's refusals.
+
+| | The worst five | The others | Correlation |
+|---|--:|--:|--:|
+| The busiest reactor's share of time at work | 0.98 | 0.84 | 0.79 |
+| Threads waiting for a core | 4.1 | 3.1 | 0.67 |
+| Idle cores | 1.3 | 1.5 | -0.60 |
+| Cores taken by the host | 0.6 | 0.7 | 0.08 |
+| Share of time stalled | 8.1% | 6.6% | 0.15 |
+| Leads | 3.5 | 4.1 | -0.24 |
+| Requests a second | 81,000 | 85,000 | -0.12 |
+
+- **The nodes that refused had neither slower machines nor more work.** One of their reactors was full while 1.3 cores stood idle. Reactors were at work for 3.1 s in each second, but the whole process got only 2.4 cores, and its threads queued for 3.2. So a reactor spends much of a pass waiting for a core. Why the kernel leaves them queued beside idle cores was not traced.
+- **Leads never settled.** They were handed over 1,032 times in 510 s, about 14 times by each node in the burst. At the peak, a node's mean number of leads ranged up to 7.8, where 4 are planned.
+- **The stand-in was overloaded for as long as its neighbour's callers stayed,** 84 s for an outage of 30 s. Its busiest reactors were 95% busy, beside 1.4 idle cores.
+- Stalls of over 1 ms took 5% of the median machine's time at the peak, 14% at the 90th percentile and 28% at worst. Their p99 was 9 ms. The generators stalled for 6%.
+
+My guess had been that six cores would carry the burst, and that stolen time would pick out the nodes that refuse. Both were wrong.
+
+### What follows
+
+1. Machines mostly waited, so change how they coordinate first: fewer and longer passes, fewer threads that wake together, and no shard's applying on the path of its reads and commits.
+2. Then give each less to do. Checkpoints, merges and applying are 37% of a node's CPU in the burst, and every copy repeats them.
+3. Leads must stay put when every node is busy, and a returning region must catch up as fast as its idle cores allow.
