@@ -3,7 +3,7 @@ known-issues.md allows a wait only if that node alone has the shard's last entry
 
 An idle cluster loses power. Two machines of nine, in different regions, boot with the disks under their notes read-only. All nine data folders
 are sound. The other seven nodes must serve. With --control those two machines instead lose their data disks and their notes altogether.
-With --lost only the second does. With --each there is one read-only note in each region. With --mixed, eu and west-3 run v0.7.0 throughout."""
+With --lost only the second does. With --each there is one read-only note in each region."""
 from lib.folders import *
 
 NODES = ["west-1", "east-1"] + ["eu-1"] * ("--each" in sys.argv)
@@ -17,9 +17,6 @@ def prepare(c):
     for n in NODES:
         c.machine[n], c.disk[n] = c.new_machine(n), c.new_disk(n)
         mount(c, n, "-t tmpfs none")
-    if "--mixed" in sys.argv:
-        old, start = build(c.dir, "0afbe02d"), c.start
-        c.start = lambda *names: [start(n, binary=old if n.startswith(("eu", "west-3")) else None) for n in names]
 
 
 def refused():

@@ -1,9 +1,8 @@
 """A node is paused for 20 s. Its kernel goes on accepting connections, and each of its eight peers may open one every 2 s at most.
-The cluster must then heal. Needs root. --mixed: that node runs v0.6.0, and nobody may close a silent connection in the 10 s before."""
+The cluster must then heal. Needs root."""
 from lib.real import *
 
 isolate("-n")
-MIXED = "--mixed" in sys.argv
 
 
 def dials():
@@ -11,13 +10,7 @@ def dials():
     return int(values[names.index("ActiveOpens")])
 
 
-with real("ae48f48" if MIXED else None, shards=3) as c:
-    if MIXED:
-        new = build(c.dir)
-        for name in c.names()[1:]:
-            c.stop(name)
-            c.start(name, binary=new)
-            need(c.ready(name), f"{name} did not return")
+with real(shards=3) as c:
     need(c.healthy("east-1"), "the trial is void: the cluster is not healthy")
     time.sleep(10)
     closed = sum(open(f"{c.dir}/{name}.log").read().count("gone silent") for name in c.names())

@@ -1,6 +1,6 @@
 """A cluster of v0.7.0 delivers orders to a user by HS.SEND. A copy of its folders is restored by this release's `restore-folders`,
 which "accepts copies from any release". The user is then erased. Once homestead_purges_due is 0, her orders must have left the files of the sender's shard.
---control upgrades the same folders in place, and runs `finish-upgrade`."""
+--control upgrades the same folders in place."""
 from lib.real import *
 
 SECRET = "Tulip-Street-7741"
@@ -25,17 +25,11 @@ with real("0afbe02d", regions=("west", "east"), shards=2) as c:
     need(c.wait(lambda: conn("EXISTS", f"order:{ann}:1999") == 1, 20), "the trial is void: the last order did not arrive")
     time.sleep(3)
     c.binary = build(c.dir)
-    if "--control" in sys.argv:
-        for n in c.names():
-            c.stop(n)
-            c.start(n)
-            need(c.ready(n, 60), "the trial is void: a node is not ready")
-        need(c.wait(lambda: c.run("west-1", "finish-upgrade")[0] == 0, 60), "the trial is void: the upgrade was not finished")
-    else:
-        c.stop(*c.names())
+    c.stop(*c.names())
+    if "--control" not in sys.argv:
         os.rename(f"{c.dir}/data", f"{c.dir}/copy")
         need((done := c.restore_folders(f"{c.dir}/copy", *c.names()))[0] == 0, done[1])
-        c.start(*c.names())
+    c.start(*c.names())
     need(c.healthy("west-1", 60), "the trial is void: the cluster is not healthy")
     print("erased", until_answered(lambda: c.conn("west-1")("HS.ERASE", ann), 20, "HS.ERASE was refused"), "keys")
     purged = lambda n: all(f"erased data has left {part}" in open(f"{c.dir}/{n}.log").read() for part in ("a shard's files", "the log"))

@@ -1,5 +1,5 @@
-"""A cluster of v0.7.0 with a history bucket is upgraded, goes back, and is upgraded again. Each release must read the other's objects.
-After `finish-upgrade` no order may be left in the clear, and a new token key must cost no object."""
+"""A cluster of v0.7.0 with a history bucket is upgraded with a stop. The new release must read the old one's objects, and leave no order
+in the clear. A new token key must then cost no object."""
 from lib.real import *
 import glob
 
@@ -27,10 +27,9 @@ def stubs(name):
 
 
 def restart(binary):
-    for n in c.names():
-        c.stop(n)
-        c.start(n, binary=binary)
-        need(c.ready(n, 60), f"{n} is not ready")
+    c.stop(*c.names())
+    c.start(*c.names(), binary=binary)
+    need(all(c.ready(n, 60) for n in c.names()), "a node is not ready")
 
 
 def read_from_the_bucket(binary, when):
@@ -56,16 +55,11 @@ with real("0afbe02d", regions=("west", "east"), shards=1) as c:
         open(path, "w").write(f'history_bucket = "{folder_bucket(f"{c.dir}/bucket")}"\n{text}')
     restart(old)
     order_more(6000)
+    need(c.wait(in_the_clear, 150), "the trial is void: the search finds no order")
     restart(new)
     order_more(6000)
-    read_from_the_bucket(new, "upgraded")
-    restart(old)
-    read_from_the_bucket(old, "gone back")
-    restart(new)
-    need(in_the_clear(), "the trial is void: the search finds no order")
-    need(c.wait(lambda: c.run("west-1", "finish-upgrade", binary=new)[0] == 0, 60), "the upgrade was not finished")
     need(c.wait(lambda: time.sleep(1) or not in_the_clear(), 150), "orders stay in the clear")
-    read_from_the_bucket(new, "finished")
+    read_from_the_bucket(new, "upgraded")
     key = os.urandom(32).hex()
     for path in glob.glob(f"{c.dir}/homestead-config/*/token.key"):
         open(path, "w").write(key + "\n")

@@ -1,10 +1,10 @@
-"""[backup] goes on through an upgrade from v0.7.0, back again, and onward. Until the upgrade is finished, v0.7.0 reads all of it.
+"""[backup] goes on through an upgrade from v0.8.0, back again, and onward. Until the upgrade is finished, v0.8.0 reads all of it.
 Afterwards it has one span, and a moment of each stage."""
 from lib.backups import *
 
 with tempfile.TemporaryDirectory() as folder:
     url, new, moments = folder_bucket(f"{folder}/backups"), build(folder), {}
-    with real("0afbe02d", regions=("west", "east"), shards=2, top=f'[backup]\nto = "{url}"\nencrypt = false\nevery = "30s"') as c:
+    with real("affb8150", regions=("west", "east"), shards=2, top=f'[backup]\nto = "{url}"\nencrypt = false\nevery = "30s"') as c:
         old = c.binary
         run = lambda binary, *words: subprocess.run([binary, *words, "--from", url], capture_output=True, text=True, timeout=60)
 
@@ -34,7 +34,7 @@ with tempfile.TemporaryDirectory() as folder:
         stage("back", old, new)
         roll(new, c.names())
         need(c.wait(lambda: c.run("west-1", "finish-upgrade", binary=new)[0] == 0, 30), "the trial is void: the upgrade was not finished")
-        need(c.wait(lambda: json.load(open(f"{folder}/backups/backup.json"))["format"] > 6, 40), "the backup stays in the old format")
+        need(c.wait(lambda: json.load(open(f"{folder}/backups/backup.json"))["format"] > 7, 40), "the backup stays in the old format")
         stage("finished", new)
         need(c.healthy("west-1", binary=new), c.run("west-1", "status", binary=new)[1])
         listing = run(new, "backup", "list", "--json")

@@ -1,4 +1,4 @@
-"""A cluster of v0.7.0 is upgraded, and then loses power, so that its epochs first get high bits. HS.HOME must grow by a few
+"""A cluster of v0.7.0 is upgraded with a stop, and then loses power, so that its epochs first get high bits. HS.HOME must grow by a few
 leaps only, an old token must pass, and a feed and a backup must go on without a gap."""
 from lib.backups import *
 
@@ -7,10 +7,9 @@ with tempfile.TemporaryDirectory() as folder:
     with real("0afbe02d", regions=("west", "east"), shards=2, top=f'[backup]\nto = "{url}"\nencrypt = false') as c:
         ask(c, "west-1", "HS.FEED", "CREATE", "f", "MATCH", "k*", "STREAMS", 1)
         token = ask(c, "west-1", "HS.DO", "k", "SESSION", "", "RUN", 3, "SET", "k", "before")[0]
-        for n in c.names():
-            c.stop(n), c.start(n, binary=new)
-            need(c.ready(n), "the trial is void: a node is not ready")
+        c.stop(*c.names())
         c.binary = new
+        c.start(*c.names())
         need(c.wait(lambda: c.run("west-1", "finish-upgrade")[0] == 0, 30), "the trial is void: the upgrade was not finished")
         time.sleep(3)
         before = ask(c, "west-1", "HS.HOME", "k")
