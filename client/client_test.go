@@ -52,14 +52,14 @@ func serve(socket net.Conn, answer func([]string) string, others ...string) {
 		reply := "-ERR unknown command\r\n"
 		if words[0] == "HS.DO" || slices.Contains(others, words[0]) {
 			reply = answer(words)
+		} else if words[0] == "HS.CLIENT" {
+			reply = "+OK\r\n"
 		}
 		if _, err := socket.Write([]byte(reply)); err != nil || reply == hangUp {
 			return
 		}
 	}
 }
-
-func isProbe(words []string) bool { return strings.Contains(words[1], "probe") }
 
 func option(words []string, name string) string { return words[slices.Index(words, name)+1] }
 
@@ -71,9 +71,6 @@ type script struct {
 }
 
 func (s *script) answer(words []string) string {
-	if isProbe(words) {
-		return okReply
-	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.got = append(s.got, words)

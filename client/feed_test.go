@@ -29,8 +29,6 @@ func (s *fakeStream) answer(words []string) string {
 	defer s.mutex.Unlock()
 	version := s.next
 	switch {
-	case isProbe(words):
-		return "+OK\r\n"
 	case slices.Contains(words, "XPENDING"):
 		return fmt.Sprintf("*2\r\n+token\r\n*1\r\n*1\r\n*4\r\n+%d-0\r\n+go\r\n:0\r\n:1\r\n", s.pending[0])
 	case words[len(words)-1] == ">":
@@ -101,8 +99,6 @@ func (f *fakeGroups) answer(words []string) string {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	switch {
-	case isProbe(words):
-		return okReply
 	case words[0] == "HS.FEED":
 		return "*2\r\n+streams\r\n:4\r\n"
 	case words[0] == "XGROUP" && words[1] == "CREATE" && f.groups[words[2]] != "":

@@ -32,9 +32,6 @@ const (
 
 type region struct {
 	nodes []*node
-	// probeKey has its first home here, so the region can read it exactly when it
-	// is in touch with the rest of the cluster.
-	probeKey string
 }
 
 type node struct {
@@ -54,7 +51,7 @@ type node struct {
 }
 
 func newRegion(description Region, options Options) *region {
-	r := &region{probeKey: "{" + description.Name + "/homestead-client-probe}"}
+	r := new(region)
 	for _, addr := range description.Addrs {
 		r.nodes = append(r.nodes, &node{
 			region: r, quick: newPool(addr, options, poolSize), slow: newPool(addr, options, poolSize),
@@ -65,12 +62,9 @@ func newRegion(description Region, options Options) *region {
 	return r
 }
 
-// markStored has a connection mark stored errors. If its node refuses, as those of v0.7.0 do, they settle no doubt.
+// markStored has a connection mark stored errors.
 func markStored(ctx context.Context, conn *redis.Conn) error {
-	if err := conn.Do(ctx, "HS.CLIENT", storedCode, "ON").Err(); code(err) != "ERR" || turnedAway(err) {
-		return err
-	}
-	return nil
+	return conn.Do(ctx, "HS.CLIENT", storedCode, "ON").Err()
 }
 
 func forbidMoves(ctx context.Context, conn *redis.Conn) error {
@@ -163,13 +157,11 @@ func (n *node) probe(ctx context.Context) {
 	}
 }
 
-// examine asks the node for its own verdict, which every user may have. One of v0.7.0 gives none, and must serve a read.
+// examine asks the node for its own verdict, which every user may have.
 func (n *node) examine(ctx context.Context) (down, passesOn bool) {
 	verdict, err := n.probes.Info(ctx, "serving").Result()
-	if strings.Contains(verdict, "serving:") {
-		return strings.Contains(verdict, "serving_anywhere:0"), strings.Contains(verdict, "serving:0")
-	} else if key := n.region.probeKey; err == nil || !retryable(err) {
-		err = n.probes.Do(ctx, "HS.DO", key, "READ", "bounded", "RUN", 2, "EXISTS", key).Err()
+	if err != nil {
+		return retryable(err), false
 	}
-	return err != nil && retryable(err), false
+	return strings.Contains(verdict, "serving_anywhere:0"), strings.Contains(verdict, "serving:0")
 }

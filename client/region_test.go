@@ -26,12 +26,10 @@ func awaitToken(t *testing.T, c *Client, token string) {
 	}
 }
 
-func TestAUserWithPatternsLeavesACutOffRegion(t *testing.T) {
+func TestAClientLeavesACutOffRegion(t *testing.T) {
 	west := fakeRegion(t, "west", func(words []string) string {
 		if words[0] == "info" {
 			return verdict(0, 0)
-		} else if isProbe(words) {
-			return "-NOPERM this user may not use that key\r\n"
 		}
 		return "-TRYAGAIN: this region is cut off from the others\r\n"
 	}, "info")
@@ -43,9 +41,8 @@ func TestANodeThatPassesRequestsOnIsTheLastResort(t *testing.T) {
 	west := fakeRegion(t, "west", func(words []string) string {
 		if words[0] == "info" {
 			return verdict(0, 1)
-		} else if !isProbe(words) {
-			time.Sleep(slowReply + time.Millisecond)
 		}
+		time.Sleep(slowReply + time.Millisecond)
 		return strings.Replace(okReply, "token", "west.", 1)
 	}, "info")
 	c := connect(t, west, fakeRegion(t, "east", func([]string) string {
