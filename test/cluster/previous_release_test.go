@@ -117,6 +117,54 @@ func TestThePreviousReleaseIsUpgradedAndPutBackWithoutAStop(t *testing.T) {
 	w.expectEverywhere(writes, keys...)
 }
 
+// A node of this release writes format 7 at once, and the previous release's would follow it.
+func TestAnUpgradeFromTheOlderReleaseIsNotFinishedUnaskedAndTakesAStop(t *testing.T) {
+	older, previous, this := programIn(t, olderVariable), programIn(t, previousVariable), devtest.Binary(t)
+	installed := filepath.Join(t.TempDir(), "homestead")
+	if err := os.Symlink(older, installed); err != nil {
+		t.Fatal(err)
+	}
+	takeRoom(t)
+	w := open(t, startPrevious(t, older, installed))
+	restart := func(binary string, names ...string) {
+		w.must(errors.Join(os.Remove(installed), os.Symlink(binary, installed)))
+		for _, name := range names {
+			w.must(syscall.Kill(w.process(name).PID, syscall.SIGTERM))
+		}
+		for _, name := range names {
+			w.awaitExit(name)
+		}
+		for _, name := range names {
+			w.fault("start", name)
+		}
+	}
+	var names []string
+	for _, n := range w.cluster.Nodes {
+		names = append(names, n.Name)
+	}
+	keys, early, upgraded, left := newKeys(euWest), names[0], names[1], names[2]
+	w.awaitReady()
+	restart(previous, upgraded)
+	w.awaitReady()
+	for writes := range 2 { // at the second start, its folder names format 7
+		w.must(os.Truncate(w.process(early).Log, 0))
+		restart(this, early)
+		w.awaitLog(early, "finish-upgrade")
+		w.incrementAll(left, keys...)
+		if format := w.regionStatus(upgraded).Format; format != wire.Floor-1 {
+			t.Fatalf("after %d restarts, %s writes format %d", writes+1, upgraded, format)
+		}
+	}
+
+	restart(this, names...)
+	w.awaitFormats(wire.Floor, wire.Newest)
+	w.expectEverywhere(2, keys...)
+	w.eventually("the upgrade's end", func() error {
+		return exec.CommandContext(t.Context(), this, "finish-upgrade", "--addr", w.cluster.Nodes[0].Addr).Run()
+	})
+	w.awaitFormats(wire.Newest, wire.Newest)
+}
+
 // countThrough has one session of the Go client add to counters and read them back, by turns through
 // each of some lists of addresses. Any error fails the test, as does a count that is off.
 func (w world) countThrough(ways ...[]string) (stop func()) {
