@@ -155,12 +155,15 @@ func TestAFailedHandshakeLeavesNoDoubt(t *testing.T) {
 func TestAFailedRegionIsLeftAndThenReturnedTo(t *testing.T) {
 	for _, failure := range []string{hangUp, "-TRYAGAIN: cut off\r\n"} {
 		var recovered atomic.Bool
-		own := fakeRegion(t, "west", func([]string) string {
-			if recovered.Load() {
-				return strings.Replace(okReply, "token", "west.", 1)
+		own := fakeRegion(t, "west", func(words []string) string {
+			switch {
+			case !recovered.Load():
+				return failure
+			case words[0] == "info":
+				return verdict(1, 1)
 			}
-			return failure
-		})
+			return strings.Replace(okReply, "token", "west.", 1)
+		}, "info")
 		session := connect(t, own, fakeRegion(t, "east", func([]string) string { return okReply })).Session("")
 		if _, err := session.Write(t.Context(), "k", increment); err != nil || session.Token() != "token" {
 			t.Fatalf("the next region did not answer: %v", err)

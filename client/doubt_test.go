@@ -91,7 +91,7 @@ func TestACallersDeadlineIsNotTheNodesFault(t *testing.T) {
 }
 
 func TestImpatientCallersLeaveAFrozenRegion(t *testing.T) {
-	west := fakeRegion(t, "west", func([]string) string { return hangUp })
+	west := fakeRegion(t, "west", func([]string) string { return hangUp }, "info")
 	c := connect(t, west, fakeRegion(t, "east", func([]string) string { return okReply }))
 	_, _ = c.Session("").Read(&lateContext{Context: context.Background()}, "k", Command{"GET", "k"})
 	for n := c.regions[0].nodes[0]; !n.down.Load(); runtime.Gosched() {
