@@ -78,14 +78,8 @@ func Dial(ctx context.Context, o redis.Options) (*Server, error) {
 			},
 		})
 	}
-	if s.IsHomestead() {
-		if o.Addr = s.newerNode(ctx); o.Addr != s.Options.Addr {
-			_ = s.Close()
-			return Dial(ctx, o)
-		}
-		if !strings.HasSuffix(o.Addr, ":"+s.Info["tcp_port"]) { // so it may be a cluster port, where a node counts only its own keys
-			s.turn.Store(1)
-		}
+	if s.IsHomestead() && !strings.HasSuffix(o.Addr, ":"+s.Info["tcp_port"]) { // so it may be a cluster port, where a node counts only its own keys
+		s.turn.Store(1)
 	}
 	return s, nil
 }
@@ -101,18 +95,6 @@ func identify(ctx context.Context, o redis.Options) (map[string]string, error) {
 		addFields(info, text)
 	}
 	return info, nil
-}
-
-// newerNode returns the address to use, as a gateway of v0.7.0 knows neither the cluster's format nor its commands.
-func (s *Server) newerNode(ctx context.Context) string {
-	for i := 1; i < len(s.nodes) && s.Format() == 0; i++ {
-		if info := s.nodes[i].InfoMap(ctx, "cluster"); info.Item("Cluster", "cluster_format") != "" {
-			return s.nodes[i].Options().Addr
-		} else if info.Err() == nil {
-			break
-		}
-	}
-	return s.Options.Addr
 }
 
 // Format returns the one that a Homestead writes in, or zero if it is of v0.7.0, or no Homestead.
