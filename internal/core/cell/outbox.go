@@ -9,6 +9,7 @@ import (
 	"github.com/homestead-db/homestead/internal/core/outbox"
 	"github.com/homestead-db/homestead/internal/redis/event"
 	"github.com/homestead-db/homestead/internal/storage/store"
+	"github.com/homestead-db/homestead/internal/storage/wal"
 )
 
 // Relay returns what carries the replica's sends and changes on.
@@ -30,7 +31,13 @@ func (r relayed) Owns(id lane.ID) bool {
 func (s *sequencing) Feeds() (*event.Catalog, bool) { return s.relay.Feeds(s.lane) }
 func (s *sequencing) NewestFeed() event.FeedID      { return s.relay.NewestFeed() }
 
+// SetLogBudget says how many full segments the node keeps at most, and how to measure them.
+func (c *Cell) SetLogBudget(segments uint32, ruler wal.Ruler) {
+	c.relay.SetLogBudget(segments)
+	c.saving.ruler = ruler
+}
+
 func (s *sequencing) FeedsLag(bulk bool) bool {
 	first, segments := s.relay.Allowance(bulk)
-	return segments > 0 && s.log.Spans(group.Index(first), segments)
+	return segments > 0 && s.log.Spans(group.Index(first), segments, s.saving.ruler)
 }

@@ -75,7 +75,7 @@ type Config struct {
 	OpenDisk func(replay Replay) (Disk, error)
 	// OpenLater leaves it to the driver to call ReadDisk and OpenReplicas.
 	OpenLater bool
-	// KeptSegments of the log are kept for replicas and regions that lag.
+	// As much of the log as would fill KeptSegments is kept for replicas and regions that lag.
 	KeptSegments uint32
 	Limits       cell.Limits
 	Founding     founding.Storage

@@ -112,6 +112,7 @@ type log struct {
 	segmentBytes int
 	next         wal.Location
 	cleanFrom    uint32
+	ruler        wal.Ruler
 }
 
 type record struct {
@@ -120,8 +121,11 @@ type record struct {
 }
 
 func (l *log) open(segmentBytes int, replay host.Replay) (host.Disk, error) {
-	l.segmentBytes, l.next = segmentBytes, wal.Location{Segment: 1}
-	for _, r := range l.records {
+	l.segmentBytes, l.next, l.ruler = segmentBytes, wal.Location{Segment: 1}, wal.Ruler{}
+	for i, r := range l.records {
+		if i+1 == len(l.records) || l.records[i+1].at.Segment != r.at.Segment {
+			l.ruler = l.ruler.Ended(r.at.Segment, int(r.at.Offset+r.at.Length), segmentBytes)
+		}
 		if err := replay(r.data, r.at); err != nil {
 			return nil, err
 		}
@@ -181,6 +185,7 @@ func (l *log) Release(before uint32) {
 // Purge implements host.Disk.
 func (l *log) Purge() uint32 {
 	if l.next.Offset > 0 {
+		l.ruler = l.ruler.Ended(l.next.Segment, int(l.next.Offset), l.segmentBytes)
 		l.next = wal.Location{Segment: l.next.Segment + 1}
 	}
 	l.cleanFrom = l.next.Segment
@@ -189,6 +194,9 @@ func (l *log) Purge() uint32 {
 
 // Purged implements host.Disk.
 func (l *log) Purged() bool { return len(l.records) > 0 && l.records[0].at.Segment >= l.cleanFrom }
+
+// Ruler implements host.Disk.
+func (l *log) Ruler() wal.Ruler { return l.ruler }
 
 // Damage implements host.Disk.
 func (l *log) Damage() wal.Location { return l.damage }

@@ -32,7 +32,7 @@ func (d *directory) tidy() (err error) {
 	d.mu.Lock()
 	d.tidying = true
 	d.mu.Unlock()
-	if err = errors.Join(d.closeFinished(), d.retireReleased()); err == nil {
+	if err = errors.Join(d.closeFinished(), d.retireReleased(), d.cutShort()); err == nil {
 		err = d.removeSurplus()
 	}
 	d.mu.Lock()

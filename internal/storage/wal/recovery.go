@@ -35,6 +35,9 @@ func recoverLog(d *directory, numbers []uint32, replay func([]byte, Location) er
 		if f.damaged || i > 0 && f.number != found.next {
 			found.damage = Location{Segment: f.number}
 		}
+		if f.ended {
+			d.noteEnd(f.number, f.end)
+		}
 		readable := true
 		if f.damaged {
 			f.header, readable = salvageHeader(f.number, segment.data)

@@ -126,6 +126,7 @@ func Open(dir string, o Options, replay func(record []byte, at Location) error) 
 		writer:       writer{segments: segments, segmentBytes: o.SegmentBytes, disk: disk, end: found.end},
 		open:         batch{segment: found.next, offset: blockBytes},
 	}
+	segments.cutFrom = found.damage.Segment + 1 // what is damaged stays as it was found
 	segments.start(segments.janitor, segments.tidy, l.fail)
 	segments.start(segments.preparer, segments.prepare, l.fail)
 	return l, nil
