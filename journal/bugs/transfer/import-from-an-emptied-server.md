@@ -26,7 +26,7 @@ The sixth stopped only if most copies differed, so it followed a source back to 
 
 The seventh judged each primary of a cluster by its own history. A model that tested it let `valkey-cli --cluster fix` give a dead primary's slots to the others, and the import deleted those copies (`import_deletes_a_dead_primarys_copies.py`). Now every key is read first if any earlier primary has no successor, and an offset vouches only for a successor with the same slots. A primary that was emptied on purpose looks the same, so an import needs the operator's word after that too, if the source is being written to.
 
-Counting primaries missed one that came and went between two runs (`resumed_import_deletes_an_added_primarys_copies.py`). A resumed import now reads first if any primary's slots, epoch or count of `MIGRATE` commands has changed. Within a run it at first relied on its surveys to see such a primary, so that it could follow a busy cluster through a resharding. But a run that is suspended makes none (`suspended_import_deletes_an_added_primarys_copies.py`, `TestARunNoticesAPrimaryThatCameAndWentBetweenItsSurveys`). Now each survey is judged as a resumed run's is. The cost is that resharding a source that is being written to needs `--accept-restart`.
+Counting primaries missed one that came and went between two runs (`resumed_import_deletes_an_added_primarys_copies.py`). A resumed import now reads first if any primary's slots, epoch or count of `MIGRATE` commands has changed. Within a run it at first relied on its surveys to see such a primary, so that it could follow a busy cluster through a resharding. But a run that is suspended makes none (that script's `--suspended`, `TestARunNoticesAPrimaryThatCameAndWentBetweenItsSurveys`). Now each survey is judged as a resumed run's is. The cost is that resharding a source that is being written to needs `--accept-restart`.
 
 Comparing expiries to the millisecond made every expiring key of Redis 6 differ (`redis6_expiries_pass_for_lost_data.py`). They now get the same allowance as in the comparison.
 
