@@ -11,8 +11,8 @@ import (
 // list that made the union. New types therefore go at the end of the list.
 type Union struct {
 	types  []reflect.Type // by tag; nil for one that is reserved
-	since  []Version // by tag
-	reused []Reused  // by tag; nil for most
+	since  []Version      // by tag
+	reused []Reused       // by tag; nil for most
 	tags   map[reflect.Type]int
 }
 
