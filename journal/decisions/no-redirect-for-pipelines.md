@@ -32,6 +32,8 @@ The aim that these clients find a moved lead within 2 s on their defaults is **m
 
 We did not measure the hop again. [Earlier](cluster-port.md), with two thirds of 400,000 operations a second taking it, the nodes used 1.8 times the processor time, and a write's p99 was 90 to 103 ms in place of 69 to 71.
 
+A clean stop no longer turns go-redis before the node's port closes. In one run each of `TestPlannedStepsRepeatReorderAndUnguardNothing`, on a crowded host, its cluster client got "connection refused" 12, 2 and 30 times at three stops, and before never. rueidis got it 120, 18 and 205 times, and before 156, 0 and 0. Nothing ran twice or out of order. A stopping node could send clients away as a drained one does, but that would bring back go-redis's reordered writes.
+
 With `ClusterStateReloadInterval` or `ShardsRefreshInterval` at 1 s, they follow within about that. The manual advises it, import and export set it, and `homestead bench` already asked each second. The Go client uses the port that takes every key, and so has no map.
 
 An unknown library that routes each step of a transaction anew used to have its `WATCH` redirected to the primary. Now that is passed on, and its slot is kept only if it came to the primary. If such a library took a new map between `WATCH` and `EXEC`, it would run unguarded. We know none: ioredis and redis-py route so, and have rules of their own.

@@ -12,6 +12,6 @@
 
 ## What is left
 
-The guess above was right: when the client takes a new map by itself, a write can go to the new leader while an earlier one is still being passed on. That is one moment for each move of a lead. With a map each second, the script's four callers showed nothing in 23,570 and 12,540 pushes. With 64 callers that hardly pause, 2 of 508,390 were out of order (`--polling`).
+The guess above was right: when the client takes a new map by itself, a write can go to the new leader while an earlier one is still being passed on. That is one moment for each move of a lead. With a map each second, the script's four callers showed nothing in 23,570 and 12,540 pushes. With 64 callers that hardly pause, 2 of 508,390 were out of order in one run, and none of 1,283,280 in another (`--polling`).
 
-Valkey Cluster reorders these writes at each failover too (`--valkey`), so this is now one of the clients' traps. Await writes whose order matters, or leave `FullDuplex` off.
+Valkey Cluster reorders these writes at a failover too, 41 of 13,035 with four callers (`--valkey`), so this is now one of the clients' traps. Await writes whose order matters, or leave `FullDuplex` off.
