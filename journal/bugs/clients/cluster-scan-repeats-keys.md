@@ -38,6 +38,8 @@ No scan depends on who leads, so none can miss a key for a stale map.
 | Scan in part if all masters are asked at once | That serves only `ForEachMaster`, and three workers on one host look the same. |
 | One master for every library | Every request of theirs would take a hop. |
 
+**A known hang is wider now.** asyncio's client keeps the order of those seeds that are in its map, and client ports now are. So it asks its first seed for a map, and not its own node. If that seed is paused just when the client's own connection breaks, its requests [hang](a-stop-strands-redis-py.md#what-is-left). That took a cluster of one shard, and now happens with any. `one_shard_sends_asyncio_to_a_sick_follower.py --shards=6`, with 20 s for the leads to spread, passed on v0.8.0 and fails now. It needs two faults at once and loses nothing, where the repeated keys needed none and paid out money.
+
 **What remains.** Without cluster ports, redis-py's spares must be primaries, and its cluster client looks like a standalone one. It then needs the name too, or its scan repeats keys. Without spares it would not outlive its node.
 
 **Tests.** `TestAClusterClientsScanGivesEachKeyOnceOrIsRefused` runs the five libraries while an added node takes leads. Also `TestAClusterPortScansOnlyForAClientWithOneMaster`, `TestAScannerIsShownOnlyThePortForEveryKey`, `TestRedisPyHasOneNodeAndIsNeverRedirected`, `TestRedisPyIsNotSentToANodeThatHasJustDied`, `clients/cluster_scan_repeats_keys.py` and `clients/redis_py_counts_one_node.py`.

@@ -9,8 +9,9 @@ with cluster("--memory", "128MiB", "--shards", "6") as c:
     keys = [f"balance:{{us-west/u{i}}}" for i in range(200)]
     client = redis.RedisCluster(host="127.0.0.1", port=int(c.nodes("us-west")[0]["addr"].split(":")[1]))
     own = client.get_node_from_key(keys[0])
-    other = next(n for n in client.get_primaries() if n.name != own.name)
-    watcher = Conn(other.name)
+    leaders = (f"{claim[2][0]}:{claim[2][1]}" for claim in c.conn("us-west")("CLUSTER", "SLOTS"))
+    other = next(addr for addr in leaders if addr != own.name)
+    watcher = Conn(other)
     need(any(watcher.pipeline([("WATCH", key), ("UNWATCH",)]) == ["OK", "OK"] for key in keys), "the trial is void: no WATCH ran")
     watcher("QUIT")
     outcomes, end = collections.Counter(), time.monotonic() + 12
@@ -28,7 +29,7 @@ with cluster("--memory", "128MiB", "--shards", "6") as c:
         thread.start()
     time.sleep(3)
     if "--control" not in sys.argv:
-        os.kill(next(n for n in c.nodes("us-west") if other.name in n.values())["pid"], signal.SIGTERM)
+        os.kill(next(n for n in c.nodes("us-west") if other in n.values())["pid"], signal.SIGTERM)
     for thread in threads:
         thread.join()
     print(dict(outcomes))
