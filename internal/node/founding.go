@@ -56,14 +56,16 @@ func (n *node) foundingStorage() founding.Storage {
 	if err != nil {
 		n.logger.Warn("cannot read which founding the folder is of, so taking the other nodes' word", "error", err)
 	}
-	misplaced := ""
+	misplaced, identity := "", n.config.Cluster.ID+" "+n.self.Name
 	if saved.ID != 0 {
 		noteWhereabouts(n.config)
 	} else {
 		misplaced = whereElse(n.config)
 	}
-	return founding.Storage{Saved: saved, HasData: n.folder.HasData, Misplaced: misplaced, Save: func(r founding.Record) {
+	noted := marks.LastFounding(identity)
+	return founding.Storage{Saved: saved, Noted: noted, HasData: n.folder.HasData, Misplaced: misplaced, Save: func(r founding.Record) {
 		n.anchor.Check()
+		_ = marks.NoteFounding(n.config.Dir, identity, r) // the node has warned if it can keep no notes
 		if err := n.folder.SaveFounding(r); err != nil {
 			world{n}.Fail(fmt.Errorf("saving the cluster's founding: %w", err))
 		}

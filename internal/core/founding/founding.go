@@ -101,6 +101,8 @@ type Storage struct {
 	// A gateway has neither.
 	Saved Record
 	Save  func(Record)
+	// Noted is what was last given to Save on the node's machine, in whichever folder. Save notes it first.
+	Noted Record
 	// HasData says that the folder had a store or a log at the start. It is then not empty, even if it has lost its record.
 	HasData bool
 	// Misplaced says where else the node's machine has its data, if it has.
@@ -149,11 +151,21 @@ func New(cluster *topology.Cluster, self topology.Node, storage Storage, env Env
 			m.added = append(m.added, n.ID)
 		}
 	}
+	if m.mayHaveFinished() {
+		m.Saved.Unfinished = false
+		m.Save(m.Saved)
+	}
 	m.unfinished.Store(m.Saved.Unfinished)
 	if m.id.Store(uint64(m.Saved.ID)); m.Saved.ID == 0 {
 		m.startSurvey()
 	}
 	return m
+}
+
+// mayHaveFinished judges a folder from amid the founding. That may be a snapshot or a stand-in, while shards have
+// had writes in others. So the founder, which would start them empty, believes it only if its machine agrees.
+func (m *Member) mayHaveFinished() bool {
+	return m.Saved.Unfinished && (m.Noted == Record{ID: m.Saved.ID} || m.self.ID == m.founder() && m.Noted != m.Saved)
 }
 
 // ID returns the process's founding, if it has one. Any goroutine may call it.

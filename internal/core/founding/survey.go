@@ -163,7 +163,7 @@ func (m *Member) unused(id ID) bool {
 
 func (m *Member) conclude(id ID) {
 	// A founder that did not draw the ID in this folder starts no shard that may have had a write, and a gateway serves none.
-	finished := m.survey.finished[id] || m.self.ID == m.founder() && !m.unused(id) || m.Save == nil
+	finished := m.survey.finished[id] || m.Noted == Record{ID: id} || m.self.ID == m.founder() && !m.unused(id) || m.Save == nil
 	m.survey = nil
 	if own := m.ID(); own == 0 {
 		m.logger.Info("joining the cluster", "founding", id)

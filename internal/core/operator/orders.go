@@ -142,6 +142,7 @@ func (o *Orders) startEmpty(founding bool) call.Start {
 	switch {
 	case o.Replicator.Begun():
 		return call.Begun
+	case founding && !o.Env.Unfinished(): // as the founder has yet to hear
 	case o.Replicator.StartEmpty(founding):
 		return call.Starting
 	}

@@ -379,6 +379,7 @@ func TestAnUnfinishedLaggardLetsNoOrderStartAUsedShard(t *testing.T) {
 		w.run(second)
 		w.mustFound(founder)
 		w.expectNext(usWest, partition, 0)
+		w.loseFoundingNotes()
 		m.swap(w.nodes()...)()
 		w.run(5 * second)
 		w.outcome(w.found(founder))
@@ -387,6 +388,62 @@ func TestAnUnfinishedLaggardLetsNoOrderStartAUsedShard(t *testing.T) {
 		m.swap(w.nodes()...)()
 		w.expectNext(usWest, partition, 1)
 	})
+}
+
+// The founder's folder from amid the founding comes back, as one beneath a mount point does, beside stand-ins or others like it.
+func TestAFolderFromAmidTheFoundingLetsNoOrderStartAUsedShard(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		stale int // nodes with such a folder
+		// The founder's machine is the one that finished the founding, a new one, or the one that began it.
+		finishedOn, returnsOn uint64
+	}{
+		"the founder's": {1, 0, 0}, "all": {12, 0, 0}, "on a new machine": {1, 0, 1}, "on its first machine": {1, 1, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			playUnfounded(t, 2, func(w *world) {
+				founder, partition := w.nodes()[0], w.homed(usWest, "user")
+				w.interruptFounding()
+				m := w.unattendedMounts()
+				for _, p := range w.nodes()[:c.stale] {
+					m.other[p] = p.folder.copy()
+				}
+				if founder.machine = c.finishedOn; c.finishedOn != 0 {
+					w.wipe(founder)
+				}
+				w.endFaults()
+				w.run(3 * second)
+				w.mustFound(founder)
+				w.expectNext(usWest, partition, 0)
+				restart := all(w.reboot(w.nodes()...), m.swap(w.nodes()...))
+				for _, p := range w.nodes() {
+					p.machine = c.returnsOn
+				}
+				restart()
+				for range 3 {
+					w.run(3 * second)
+					w.outcome(w.found(founder))
+				}
+				w.run(3 * second)
+				w.expectRefusals(partition)
+				restart = m.swap(w.nodes()...)
+				for _, p := range w.nodes() {
+					p.machine = 0
+				}
+				founder.machine = c.finishedOn
+				restart()
+				w.expectNext(usWest, partition, 1)
+			})
+		})
+	}
+}
+
+// loseFoundingNotes leaves the nodes with only their folders' word.
+func (w *world) loseFoundingNotes() {
+	for _, p := range w.nodes() {
+		clear(p.foundings)
+	}
 }
 
 // interruptFounding kills the founder once every node has the founding, before any shard has begun.
@@ -453,6 +510,7 @@ func TestNodesThatMissedTheFoundingsEndLetNoOrderStartAUsedShard(t *testing.T) {
 			holders := slices.Concat(w.in(usWest), w.nodesIn(usEast)[:2])
 			heal := w.cut(holders, bothWays, others(w.nodes(), holders...))
 			w.expectNext(usWest, partition, 0)
+			w.loseFoundingNotes()
 			all(m.swap(informed...), heal)()
 			w.run(5 * second)
 			w.expect(founder.folder.founding.Unfinished == (informedInEast < 2), "the founder has misjudged the founding")
