@@ -1,5 +1,5 @@
 """Before an upgrade from v0.3.0, from which "there is no way back", the operator runs `cp -a store store.old` on each node.
---check passes. Each node then moves half of its store into the backup and exits, and the old release refuses the folder.
+The checks pass. Each node then moves half of its store into the backup and exits, and the old release refuses the folder.
 The operator takes the backup out of the way, and with it the only manifest.
 --kept: the backup is put there after the upgrade. The next start deletes it.  --control: it is named store.bak."""
 from lib.real import *
@@ -14,15 +14,16 @@ with real("30c2e6e", regions=("west", "east"), shards=2) as c:
     name = "/store.bak" if {"--control", "--kept"} & set(sys.argv) else "/store.old"
     for n in c.names():
         subprocess.run(["cp", "-a", c.data(n) + "/store", c.data(n) + name], check=True)
-    if any(subprocess.run([new, "node", "--check", "--config", f"{c.dir}/homestead-config/{n}/homestead.toml"], capture_output=True).returncode for n in c.names()):
-        print("--check refuses the folders")
+    c.binary = new
+    if (restored := c.restore_folders(None, *c.names()))[0]:
+        need(name == "/store.old" and "store.old" in restored[1], restored[1])
+        print("the folders are refused:", restored[1])
         sys.exit()
     exited = lambda: sum(p.poll() is not None for p in c.procs.values())
-    c.binary = new
     c.start(*c.names())
     c.healthy("west-1", 10)
     failed = exited()
-    figure = f"--check passes; {failed} of 6 nodes exit"
+    figure = f"the folders are restored; {failed} of 6 nodes exit"
     if failed:
         c.stop(*c.names())
         c.start(*c.names(), binary=old)

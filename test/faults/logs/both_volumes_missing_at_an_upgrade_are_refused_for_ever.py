@@ -14,7 +14,7 @@ with real("093aae1", regions=("west", "east"), shards=2) as c:
         os.rename(part, part + ".volume")
         os.mkdir(part)
     if "--old" not in sys.argv:
-        c.binary = build(c.dir)
+        c.upgrade_folders(build(c.dir))
     c.start(*c.names())
     time.sleep(4)
     c.stop(*c.names())

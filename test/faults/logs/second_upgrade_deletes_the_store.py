@@ -13,8 +13,9 @@ with real("30c2e6e", regions=("west", "east"), shards=2) as c:
     fill(1000)
     c.stop(*c.names())
     subprocess.run(["cp", "-a", c.dir + "/data", c.dir + "/backup"], check=True)
+    c.upgrade_folders(new)
     for n in c.names():  # one at a time, so that the cluster never forms
-        c.start(n, binary=new)
+        c.start(n)
         need(c.wait(lambda: "converted the data" in open(f"{c.dir}/{n}.log").read(), 30), "no conversion")
         time.sleep(0.3)
         c.stop(n)
@@ -23,20 +24,21 @@ with real("30c2e6e", regions=("west", "east"), shards=2) as c:
     subprocess.run(["cp", "-aT", c.dir + "/backup", c.dir + "/data"], check=True)
     shutil.rmtree(c.dir + "/backup")
 
+    c.binary = old
     c.start(*c.names())
     need(c.healthy("west-1", 60) and read().count("5") == len(keys), "the old release did not come back")
     c.conn("west-1").load(("SET", k, 800) for k in keys)
     fill(5000)  # so that the log no longer has them
     time.sleep(2)
     c.stop(*c.names())
-    checks = [subprocess.run([new, "node", "--check", "--config", f"{c.dir}/homestead-config/{n}/homestead.toml"], capture_output=True) for n in c.names()]
-    if any(check.returncode for check in checks):
-        print("--check refuses the folders")
-        sys.exit()
     c.binary = new
+    if (restored := c.restore_folders(None, *c.names()))[0]:
+        need("--control" not in sys.argv, restored[1])
+        print("the folders are refused:", restored[1])
+        sys.exit()
     c.start(*c.names())
     healthy, got = c.healthy("west-1", 20), read()
-    figure = f"--check passes; status is {'healthy' if healthy else 'not healthy'}, and {got.count('800')} of {len(keys)} confirmed balances are served"
+    figure = f"the folders are restored; status is {'healthy' if healthy else 'not healthy'}, and {got.count('800')} of {len(keys)} confirmed balances are served"
     if not healthy:
         left = sum(os.path.exists(c.data(n) + "/store/old") for n in c.names())
         for _ in range(3):  # as status advises

@@ -1,5 +1,5 @@
 """`found` "changes nothing if any running node has data". Nodes of v0.5.0 keep `store` and `log` on volumes, and the rest of the folder in their
-containers. The upgrade replaces the containers. Status must not call the folders empty, and `found` must be refused.
+containers. The upgrade replaces the containers. No node may take its folder for empty, and `found` must be refused.
 The manual's remedy must then bring every key back.
 --some: only west-1's volumes are mounted.  --control: the folders are whole, and only west-1's is there."""
 from lib.real import *
@@ -18,19 +18,17 @@ with real("093aae1", shards=2) as c:
     c.binary = build(c.dir)
     c.start(*c.names())
     time.sleep(6)
-    empty = re.findall(r"\d+ of the nodes have empty folders", c.run("west-1", "status")[1])
-    before = os.path.exists(c.data("west-1") + "/founding")
-    code, said = c.run("west-1", "found")
-    healthy = c.healthy("west-1", 10)
-    got = c.conn("west-1").pipeline([("GET", k) for k in keys])
-    figure = f"status said {empty}; found said {said.strip()!r}; {'healthy' if healthy else 'waiting'}; of {len(keys)} keys {got.count('800')} are served, {got.count(None)} absent"
-    need(before or code, figure)
-    if not before and "--some" not in sys.argv:
-        need(not empty, figure)
-        c.stop("east-2")
-        with open(c.data("east-2") + "/founding", "w") as f:
-            f.write("founding 0000000000000001, unfinished false\nchecksum 3f75bdff\n")
-        c.start("east-2")
+    need(c.procs["west-1"].poll() is not None and "restore-folders --in-place" in open(f"{c.dir}/west-1.log").read(), "west-1 did not name the remedy")
+    code, said = c.run("east-1", "found")
+    need(code, f"found said {said.strip()!r}")
+    c.stop(*c.names())
+    c.upgrade_folders(c.binary)
+    c.start(*c.names())
+    if {"--some", "--control"} & set(sys.argv):
+        time.sleep(6)
+        c.run("west-1", "found")
+        need(None not in c.conn("west-1").pipeline([("GET", k) for k in keys]), "keys read as absent")
+    else:
         need(c.healthy("west-1", 30), "the remedy did not end the wait")
         need(c.conn("west-1").pipeline([("GET", k) for k in keys]) == ["800"] * len(keys), "keys are missing after the remedy")
-    print(figure)
+    print("found said", repr(said.strip()))

@@ -25,6 +25,9 @@ with real("30c2e6e", regions=("west", "east"), shards=2) as c:
                                  "node", "--config", folder + "/second.toml"], capture_output=True, text=True, timeout=30)
         said.add(second.stderr.splitlines()[-1].replace(c.data(n), "DIR"))
     print("the second processes:", said)
+    c.binary = new
+    need(c.restore_folders(None, *c.names())[0], "running nodes' folders were restored")
+    c.binary = old
     deadline = time.monotonic() + 40
     while time.monotonic() < deadline and len(confirmed) < 4000:
         write(1)
@@ -36,7 +39,7 @@ with real("30c2e6e", regions=("west", "east"), shards=2) as c:
     time.sleep(3)
     refused = sum(c.procs[n].poll() is not None for n in died)
     c.stop(*c.names())
-    c.binary = new
+    c.upgrade_folders(new)
     for _ in range(3):  # as a service manager would
         c.start(*[n for n, p in c.procs.items() if p.poll() is not None])
         healthy = c.healthy("west-1", 10)

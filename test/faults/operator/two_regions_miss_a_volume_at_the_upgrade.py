@@ -25,7 +25,8 @@ with real(None if moved else "093aae1", regions=("west", "east"), shards=2) as c
     west, east = c.regions.values()
     c.conn("west-1").load(("SET", f"old:{{{r}/u{i}}}", 1) for r in c.regions for i in range(20))
     c.power_off(*west, *east)
-    c.binary = build(c.dir)
+    if not moved:
+        c.upgrade_folders(build(c.dir))
     if "--control" in sys.argv:
         c.start(*west, *east)
         need(c.healthy("west-1"), "the upgrade failed")

@@ -4,7 +4,7 @@ from lib.real import *
 with real("84b0eaa") as c:
     c.writable("west-1")
     c.stop(*c.names())
-    c.binary = build(c.dir)
+    c.upgrade_folders(build(c.dir))
     c.start(*[n for n in c.names() if n != "east-3"])
     time.sleep(10)
     writable, status = c.writable("west-1"), c.run("west-1", "status")[1]

@@ -15,6 +15,8 @@ with real("093aae1", regions=("west", "east"), shards=2) as c:
         os.rename(part, part + ".volume")
         os.mkdir(part)
     c.binary, early = build(c.dir), []
+    if refused := c.restore_folders(None, *c.names())[0]:
+        need("--store" in sys.argv, "the folders were refused")
     c.start(*c.names())
     time.sleep(8)
     with contextlib.suppress(OSError):
@@ -23,6 +25,8 @@ with real("093aae1", regions=("west", "east"), shards=2) as c:
     for part in missing:
         shutil.rmtree(part)
         os.rename(part + ".volume", part)
+    if refused:
+        c.upgrade_folders(c.binary)
     c.start(*c.names())
 
     healthy = c.healthy("west-1", 30)

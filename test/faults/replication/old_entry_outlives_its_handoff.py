@@ -39,6 +39,7 @@ with tempfile.TemporaryDirectory() as scratch, cluster("--port", "0", "--shards"
     c.fault("kill", "eu-west", "eu-north")
     c.fault("heal")
     os.replace(new, c.binary)  # which `dev` starts its nodes from
+    subprocess.run([c.binary, "restore-folders", "--in-place", *(n["config"] for r in REGIONS for n in c.nodes(r))], check=True)
     c.fault("start", *REGIONS)
     give_up_the_folders(c)
 

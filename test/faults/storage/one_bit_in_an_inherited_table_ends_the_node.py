@@ -10,7 +10,8 @@ with real(None if "--control" in sys.argv else "093aae1", regions=("west", "east
     c.conn("west-1").load((("SET", f"big{i % 40}", os.urandom(20000).hex()) for i in range(2000)), batch=10)
     time.sleep(3)
     c.stop(*c.names())
-    c.binary = build(c.dir)
+    if "--control" not in sys.argv:
+        c.upgrade_folders(build(c.dir))
     c.start(*c.names())
     need(c.healthy("east-1"), "the upgrade failed")
     c.stop(*(hit := c.regions["west"] if "--cell" in sys.argv else ["west-3"]))
