@@ -27,7 +27,7 @@ The store of v0.3.0 and older is still converted by the node, a shard at a time,
 
 ## What we had wrong
 
-A restored folder of v0.5.0 or older has no imprint at all, and so counted as being where it last served. It now counts as a copy, like any other restored folder.
+A restored folder of v0.5.0 or older has no imprint at all, and so counted as being where it last served. A second copy that was given the same id later then served old data, as it could after v0.8.0's `restore-folders --from` (`TestAStaleCopyThatIsRestoredLaterDoesNotCount`). It now counts as a copy, like any other restored folder.
 
 ## What it cannot do
 

@@ -32,3 +32,5 @@ A move waits while a voter that stays is down. It goes on once that one is back,
 ## Tests
 
 `TestAReadmittedNodesNewFolderOutranksItsOldOnes`, `TestNoLearnerVotesUntilAllWhoStayKnowItsFolder`, the seeds of `TestAnyOldFoldersReturn`, and `folders/readmitted_nodes_old_folder_passes.py`.
+
+For a while that script resumed the paused member once the move had waited, and so no longer tried the bug. It now leaves it paused until the power cut, and also hides the folder of the member that had yet to leave. v0.7.0 fails it with 20 old balances.
