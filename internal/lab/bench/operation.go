@@ -41,17 +41,22 @@ const (
 // An operation is a request through all of its attempts.
 type operation struct {
 	driver.Request
-	tag     [32]byte // room for the usual Tag
-	note    ledger.Operation
+	note ledger.Operation
+	course
+	orderSpace [16]byte // for the usual Order
+}
+
+// A course is what the worker itself keeps of an operation.
+type course struct {
 	account *account // nil in the preload
 	loading *user    // nil outside it
 
 	visit        *visit
-	generation   uint32              // the visit's, when it made the operation
-	seen         ledger.Session      // likewise
+	seen         ledger.Session      // the visit's, when it made the operation
+	generation   uint32              // likewise
+	connection   driver.ConnectionID // of its latest attempt
 	foreignToken bool                // its token is from another region
 	earlyToken   bool                // and younger than the round trip there, so that it is likely to wait
-	connection   driver.ConnectionID // of its latest attempt
 
 	purpose   purpose
 	class     results.Class
@@ -70,19 +75,16 @@ func (w *worker) newOperation(why purpose, kind driver.Kind, a *account, from ui
 		op, w.spare = w.spare[last], w.spare[:last]
 	} else {
 		op = w.operations.next()
-		op.Tag = op.tag[:]
+		op.Owner, op.Order = op, op.orderSpace[:]
 	}
-	*op = operation{
-		Request: driver.Request{
-			Kind: kind, Owner: op,
-			Tag: op.Tag[:0], Order: op.Order[:0], Payload: op.Payload[:0], Items: op.Items[:0], Names: op.Names[:0],
-			Once: op.Once[:0], Token: op.Token[:0],
-		},
-		note:    ledger.Operation{Kind: kind, Page: op.note.Page[:0]},
-		account: a, purpose: why, from: from, phase: w.phase, scheduled: scheduled, due: scheduled,
-	}
+	// A literal of the whole would be built on the stack, and then copied.
+	op.Reset(kind)
+	page := op.note.Page[:0]
+	op.note, op.course = ledger.Operation{}, course{}
+	op.note.Kind, op.note.Page = kind, page
+	op.account, op.purpose, op.from, op.phase, op.scheduled, op.due = a, why, from, w.phase, scheduled, scheduled
 	if a != nil {
-		op.Tag, op.Slot = w.appendTag(op.Tag, &a.user), a.slot
+		op.Tag, op.Slot = w.tagOf(a), a.slot
 	}
 	return op
 }
@@ -161,30 +163,21 @@ func (op *operation) lane() driver.Lane {
 	return driver.Reads
 }
 
-// expect prefetches what checking some replies will read, a step at a time.
-func (w *worker) expect(requests []*driver.Request) {
-	step := func(want func(*operation)) {
-		for _, request := range requests {
-			if op, ok := request.Owner.(*operation); ok {
-				want(op)
-			}
-		}
-		w.wanted.Load()
-	}
-	step(func(op *operation) { prefetch.Value(&w.wanted, op) })
-	step(func(op *operation) {
-		if op.account != nil {
-			prefetch.Value(&w.wanted, op.account)
-		}
+// expect prefetches what checking a reply will read.
+func (w *worker) expect(request *driver.Request, step int, wanted *prefetch.Batch) {
+	switch op, ok := request.Owner.(*operation); {
+	case !ok:
+	case step == 0:
+		prefetch.Value(wanted, op)
+	case op.account == nil:
+	case step == 1:
+		prefetch.Value(wanted, op.account)
 		if op.visit != nil && !op.readsInConnection() {
-			prefetch.Value(&w.wanted, op.visit)
+			prefetch.Value(wanted, op.visit)
 		}
-	})
-	step(func(op *operation) {
-		if op.account != nil && (op.Kind == driver.ReadCart || op.Kind.IsWrite()) {
-			op.account.Prefetch(&w.wanted)
-		}
-	})
+	default:
+		op.account.Prefetch(wanted, op.Kind)
+	}
 }
 
 // onReply ends an attempt.

@@ -25,7 +25,8 @@ const (
 	// patientDraws is how often a draw is repeated to find a suitable user.
 	patientDraws = 32
 
-	visitsDrawnAhead = 32
+	// visitsDrawnAhead gives memory the time of half as many operations to answer.
+	visitsDrawnAhead = 16
 )
 
 // An account is the state of a user who has been visited.
@@ -41,6 +42,10 @@ type account struct {
 	unsettled uint8  // writes to go; see settlingWrites
 	onTrip    bool
 	abroad    bool // on a trip, and not yet on its visit home
+
+	// tag holds the first tagBytes of the user's, which are all or none.
+	tagBytes uint8
+	tag      [28]byte
 }
 
 // A role is what a visit is part of.
@@ -115,37 +120,33 @@ func (w *worker) enterPhase(index int) {
 	for i := count; i < len(w.visits); i++ {
 		w.visits[i].leave()
 	}
-	w.visits, w.upcoming = w.visits[:count], w.upcoming[:0]
+	w.visits = w.visits[:count]
+	for range w.upcoming {
+		w.drawVisit()
+	}
 }
 
-// drawVisits draws the visits that make the next few operations. They lie all over
-// memory, and waiting for them together takes hardly longer than for one.
-func (w *worker) drawVisits() {
-	for range visitsDrawnAhead {
-		v := &w.visits[w.random.IntN(len(w.visits))]
-		w.upcoming = append(w.upcoming, v)
-		prefetch.Value(&w.wanted, v)
+// drawVisit returns a visit that was drawn some operations ago. Visits and their accounts
+// lie all over memory, so they are loaded while the operations in between are made.
+func (w *worker) drawVisit() *visit {
+	w.drawn++
+	place, later := &w.upcoming[w.drawn%visitsDrawnAhead], &w.visits[w.random.IntN(len(w.visits))]
+	v := *place
+	*place = later
+	prefetch.Value(&w.wanted, later)
+	if soon := w.upcoming[(w.drawn+visitsDrawnAhead/2)%visitsDrawnAhead]; soon != nil && soon.account != nil {
+		prefetch.Value(&w.wanted, soon.account)
 	}
-	for _, op := range w.spare[max(0, len(w.spare)-visitsDrawnAhead):] {
-		prefetch.Value(&w.wanted, op)
-	}
-	w.wanted.Load()
-	for _, v := range w.upcoming {
-		if v.account != nil {
-			prefetch.Value(&w.wanted, v.account)
-		}
+	if soon := len(w.spare) - visitsDrawnAhead/2; soon >= 0 && soon < w.coldSpares {
+		prefetch.Value(&w.wanted, w.spare[soon])
 	}
 	w.wanted.Load()
+	return v
 }
 
 // nextVisit returns the visit that makes the next operation.
 func (w *worker) nextVisit() *visit {
-	if len(w.upcoming) == 0 {
-		w.drawVisits()
-	}
-	last := len(w.upcoming) - 1
-	v := w.upcoming[last]
-	w.upcoming = w.upcoming[:last]
+	v := w.drawVisit()
 	switch a := v.account; {
 	case a == nil:
 		w.begin(v, true)
@@ -270,6 +271,18 @@ func (w *worker) newUser() *account {
 	u.account = &account{Account: ledger.NewAccount(w.keyOf(&u), w.shape(&u)), user: u, unsettled: settlingWrites}
 	w.newUsers = append(w.newUsers, u)
 	return u.account
+}
+
+// tagOf returns a tag that must not be changed.
+func (w *worker) tagOf(a *account) []byte {
+	if a.tagBytes > 0 {
+		return a.tag[:a.tagBytes]
+	}
+	tag := w.appendTag(a.tag[:0], &a.user)
+	if len(tag) <= len(a.tag) {
+		a.tagBytes = uint8(len(tag))
+	}
+	return tag
 }
 
 func (w *worker) appendTag(b []byte, u *user) []byte {

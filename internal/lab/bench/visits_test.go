@@ -131,7 +131,7 @@ func TestReadsWithTokensArePipelinedUnlessLikelyToWait(t *testing.T) {
 		{driver.ReadCart, true, true, driver.Unpredictable},
 		{driver.SetItem, true, false, driver.Unpredictable},
 	} {
-		op := operation{Request: driver.Request{Kind: c.kind, Session: true}, account: &account{}, foreignToken: c.foreign, earlyToken: c.early}
+		op := operation{Request: driver.Request{Kind: c.kind, Session: true}, course: course{account: &account{}, foreignToken: c.foreign, earlyToken: c.early}}
 		if got := op.lane(); got != c.want {
 			t.Errorf("%+v goes in lane %d", c, got)
 		}

@@ -2,7 +2,6 @@ package bench
 
 import (
 	"context"
-	"math"
 	"math/rand/v2"
 	"runtime"
 	"strconv"
@@ -49,7 +48,8 @@ type worker struct {
 	visits             []visit // never reallocated: operations point into it
 	accounts           slab[account]
 	operations         slab[operation]
-	upcoming           []*visit
+	upcoming           [visitsDrawnAhead]*visit // a ring
+	drawn              uint
 	wanted             prefetch.Batch
 	secondSessions     driver.Queue[*account]
 	openOrders         driver.Queue[openOrder]
@@ -60,6 +60,7 @@ type worker struct {
 	inFlightBytes int
 	window        window
 	spare         []*operation
+	coldSpares    int                      // the first so many ended before this tick
 	followUps     driver.Queue[*operation] // probes, and the later steps of a preload
 	pages         driver.Queue[*operation] // whose orders are yet to be fetched
 	retries       [len(backoffs)]driver.Queue[*operation]
@@ -96,6 +97,9 @@ func (w *worker) loop(ctx context.Context, step func() (done, behind bool)) erro
 	phase := time.Duration(w.nonce % uint64(tick)) // so that workers that share a core take turns
 	for submittedAt := w.now; w.err == nil && ctx.Err() == nil; {
 		nextTick := (driver.Now() + phase).Truncate(tick) + tick - phase
+		w.coldSpares = len(w.spare)
+		prefetch.Slice(&w.wanted, w.samples[len(w.samples):min(cap(w.samples), len(w.samples)+int(w.rate*tick.Seconds()))])
+		w.wanted.Load()
 		w.client.Poll()
 		w.now = driver.Now()
 		w.sendDue(&w.followUps)
@@ -157,7 +161,7 @@ func (w *worker) generate(ctx context.Context) error {
 
 func (w *worker) arrivalAfter(previous time.Duration) time.Duration {
 	const longestGapSeconds = 1e6 // a crowd may have no load at all
-	return previous + time.Duration(math.Round(1e9*min(w.random.ExpFloat64()/w.rate, longestGapSeconds)))
+	return previous + time.Duration(0.5+1e9*min(w.random.ExpFloat64()/w.rate, longestGapSeconds))
 }
 
 // arrive makes the operation that was scheduled for the given time.

@@ -39,9 +39,9 @@ func (t turnedAway) Error() string { return string(t) }
 type Client struct {
 	// MaxPoolSize, if not zero, bounds the size of pool that the protocol asks for.
 	MaxPoolSize int
-	// Expect, if not nil, is told of requests whose replies are about to be passed
-	// on, so that their owners can be prefetched.
-	Expect func(requests []*Request)
+	// Expect, if not nil, is told of each request ExpectSteps times as its reply draws near, so that
+	// it can add to a batch to prefetch. Each step may follow the pointers that the last one fetched.
+	Expect func(request *Request, step int, wanted *prefetch.Batch)
 
 	router *Router
 	done   func(request *Request, reply *Reply, at time.Duration)
@@ -49,19 +49,18 @@ type Client struct {
 	// in one eager pool for each server. eagerConns is how many do now.
 	unpipelined, eagerConns int
 
-	pools    [][lanes]*pool // by server
-	opened   []*pool
-	dirty    []*conn
-	backlog  []*pool // those with waiting calls
-	lastID   ConnectionID
-	sweptAt  time.Duration
-	reply    Reply
-	expected []*Request
-	wanted   prefetch.Batch
+	pools   [][lanes]*pool // by server
+	opened  []*pool
+	dirty   []*conn
+	backlog []*pool // those with waiting calls
+	lastID  ConnectionID
+	sweptAt time.Duration
+	reply   Reply
+	wanted  prefetch.Batch
 
 	dialler   dialler
 	watcher   watcher
-	sockets   map[int]*conn // by descriptor
+	sockets   []*conn // by descriptor
 	readable  []int
 	buffer    []byte
 	flushedAt time.Duration
@@ -75,7 +74,7 @@ var barrier = &Request{Kind: Barrier}
 func NewClient(router *Router, unpipelined int, done func(request *Request, reply *Reply, at time.Duration)) *Client {
 	return &Client{
 		router: router, unpipelined: unpipelined, done: done,
-		pools: make([][lanes]*pool, router.servers), sockets: map[int]*conn{}, buffer: make([]byte, readBytes),
+		pools: make([][lanes]*pool, router.servers), buffer: make([]byte, readBytes),
 	}
 }
 
@@ -100,7 +99,10 @@ func (c *Client) Send(request *Request, region int, lane Lane, now time.Duration
 		if len(p.conns) < p.size {
 			c.dial(p)
 		}
-		conn := p.conns[int(request.Slot)%len(p.conns)]
+		conn := p.conns[0]
+		if len(p.conns) > 1 {
+			conn = p.conns[int(request.Slot)%len(p.conns)]
+		}
 		if n := conn.pending.Len(); n == 0 || n < maxPipelined && now-conn.pending.Front().sentAt < silenceLimit {
 			c.encode(conn, call{request, now})
 			return conn.id
@@ -164,11 +166,11 @@ func (c *Client) receive(conn *conn, data []byte, at time.Duration) error {
 		conn.partial = append(conn.partial, data...)
 		data = conn.partial
 	}
-	for expected := 0; len(data) > 0 && conn.pending.Len() > 0; expected-- {
-		if expected == 0 {
-			expected = c.expect(conn, data)
+	for answered := 0; len(data) > 0 && conn.pending.Len() > 0; answered++ {
+		if answered%expectGroup == 0 && c.Expect != nil {
+			c.expect(conn, answered == 0)
 		}
-		c.reply = Reply{Items: c.reply.Items[:0], Values: c.reply.Values[:0]}
+		c.reply.reset()
 		size, err := c.router.Protocol.ParseReply(data, conn.pending.Front().request, &c.reply)
 		if err != nil {
 			return err
@@ -186,21 +188,27 @@ func (c *Client) receive(conn *conn, data []byte, at time.Duration) error {
 	return nil
 }
 
-// expect prefetches the next few requests that data may answer, and returns their
-// number. They were last touched a tick ago, and often on another core.
-func (c *Client) expect(conn *conn, data []byte) int {
-	const most, shortestReply, usualReply = 32, len(":1\r\n"), 256
-	c.expected = c.expected[:0]
-	for _, call := range conn.pending.Oldest(min(most, 1+len(data)/shortestReply)) {
-		c.expected = append(c.expected, call.request)
-		prefetch.Value(&c.wanted, call.request)
+// ExpectSteps is how often Client.Expect is told of a request. Each is expectGroup replies after the last.
+const ExpectSteps, expectGroup = 3, 4
+
+// expect prefetches for later replies while the next few are checked. Their requests were last
+// touched a tick ago, and little outlasts a sleep in the processor's cache. The first call has to catch up.
+func (c *Client) expect(conn *conn, first bool) {
+	for step := -1; step < ExpectSteps; step++ {
+		end := (ExpectSteps - step) * expectGroup
+		calls := conn.pending.Oldest(end)
+		if !first {
+			calls = calls[min(end-expectGroup, len(calls)):]
+		}
+		for _, call := range calls {
+			if step < 0 {
+				prefetch.Value(&c.wanted, &call.request.Owner)
+			} else {
+				c.Expect(call.request, step, &c.wanted)
+			}
+		}
+		c.wanted.Load()
 	}
-	c.wanted.Bytes(data[:min(len(data), most*usualReply)])
-	c.wanted.Load()
-	if c.Expect != nil {
-		c.Expect(c.expected)
-	}
-	return len(c.expected)
 }
 
 func (c *Client) deliver(conn *conn, request *Request, at time.Duration) {

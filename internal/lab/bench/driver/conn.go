@@ -6,6 +6,8 @@ import (
 	"net"
 	"sync"
 	"time"
+
+	"github.com/homestead-db/homestead/internal/sys/prefetch"
 )
 
 // readBytes is the most that is taken from a socket at once. It stays in the processor's cache.
@@ -104,6 +106,7 @@ func (c *Client) adopt(now time.Duration) {
 	for _, d := range c.dialler.take() {
 		switch d.conn.pool.dialling--; {
 		case d.err == nil && !d.conn.dead && c.watcher.add(d.socket.fd) == nil:
+			c.sockets = append(c.sockets, make([]*conn, max(0, d.socket.fd+1-len(c.sockets)))...)
 			d.conn.link, c.sockets[d.socket.fd] = d.link, d.conn
 			continue
 		case d.err == nil:
@@ -117,6 +120,9 @@ func (c *Client) adopt(now time.Duration) {
 
 // read passes on the replies that a connection has received.
 func (c *Client) read(conn *conn) {
+	const usualReplies = 64
+	prefetch.Slice(&c.wanted, conn.pending.Oldest(usualReplies))
+	c.wanted.Load()
 	for conn.socket.readable = true; ; {
 		n, err := conn.stream.Read(c.buffer)
 		if n == 0 && errors.Is(err, errDrained) {
@@ -150,7 +156,7 @@ func (c *Client) close(conn *conn) {
 	conn.dead = true
 	if conn.cancel(); conn.socket != nil {
 		c.watcher.remove(conn.socket.fd)
-		delete(c.sockets, conn.socket.fd)
+		c.sockets[conn.socket.fd] = nil
 		_ = conn.stream.Close()
 		conn.link = link{}
 	}

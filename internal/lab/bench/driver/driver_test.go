@@ -238,31 +238,44 @@ func TestTurnedAwayRequestsAreRefused(t *testing.T) {
 	}
 }
 
-// TestQuickCartsAgree compares the two parsers on carts, their beginnings, and every change of one byte.
-func TestQuickCartsAgree(t *testing.T) {
-	request, quick := &Request{Kind: ReadCart}, 0
-	compare := func(data []byte) {
-		if items, size := parseUsualCart(data, nil); size > 0 {
-			var want Reply
-			wantSize, err := parseAnyReply(data, request, &want)
-			if quick++; err != nil || size != wantSize || !reflect.DeepEqual(Reply{Items: items}, want) {
-				t.Fatalf("%q: got %v in %d bytes, want %+v in %d, %v", data, items, size, want, wantSize, err)
+// TestQuickRepliesAgree compares the two parsers on usual replies, their beginnings, and every change of one byte.
+func TestQuickRepliesAgree(t *testing.T) {
+	cart := func(words ...string) string { return string(resp.AppendCommand(nil, words...)) }
+	for kind, replies := range map[Kind][]string{
+		ReadCart:    {cart(), cart("7"), cart("0", ""), cart("3", "an\r\nitem of some size", "29", "12", "1", "x")},
+		ReadBalance: {"$10\r\n4294967296\r\n", "$-1\r\n", "$19\r\n9223372036854775807\r\n"},
+		ReadOrder:   {"$5\r\norder\r\n", "$0\r\n\r\n"},
+		SetItem:     {":1\r\n"},
+		RemoveItem:  {":0\r\n"},
+	} {
+		for _, head := range []string{"", "*2\r\n$5\r\ntoken\r\n*1\r\n"} {
+			request, quick := &Request{Kind: kind, Session: head != ""}, 0
+			compare := func(data []byte) {
+				var got, want Reply
+				size, wantSize, err := parseUsualReply(data, request, &got), 0, error(nil)
+				if size > 0 {
+					quick++
+					wantSize, err = parseAnyReply(data, request, &want)
+				}
+				if err != nil || size != wantSize || !reflect.DeepEqual(got, want) {
+					t.Fatalf("%q: got %+v in %d bytes, want %+v in %d, %v", data, got, size, want, wantSize, err)
+				}
+			}
+			for _, reply := range replies {
+				whole := []byte(head + reply + ":1\r\n")
+				for i := range whole {
+					compare(whole[:i:i])
+					for b := range 256 {
+						changed := slices.Clone(whole)
+						changed[i] = byte(b)
+						compare(changed)
+					}
+				}
+			}
+			if quick < 1000 {
+				t.Errorf("the quick parser took only %d replies of kind %d", quick, kind)
 			}
 		}
-	}
-	for _, words := range [][]string{{}, {"7"}, {"0", ""}, {"3", "an\r\nitem of some size", "29", "12", "1", "x"}} {
-		cart := append(resp.AppendCommand(nil, words...), ":1\r\n"...)
-		for i := range cart {
-			compare(cart[:i:i])
-			for b := range 256 {
-				changed := slices.Clone(cart)
-				changed[i] = byte(b)
-				compare(changed)
-			}
-		}
-	}
-	if quick < 1000 {
-		t.Errorf("the quick parser took only %d carts", quick)
 	}
 }
 

@@ -104,9 +104,21 @@ func needsDo(r *Request) bool {
 	return r.Kind == Checkout || r.Kind == Load || r.Session || len(r.Once) > 0 || r.Level != Default
 }
 
-// AppendRequest implements Protocol.
+// AppendRequest implements Protocol. Four in five requests are one of three plain reads.
 func (Homestead) AppendRequest(b []byte, r *Request) []byte {
-	s := script{b: b, request: r, nested: needsDo(r)}
+	switch nested := needsDo(r); {
+	case nested || r.Kind > ReadOrder:
+		return appendScript(b, r, nested)
+	case r.Kind == ReadCart:
+		return AppendKey(append(b, "*2\r\n$7\r\nHGETALL\r\n"...), "cart", r.Tag, nil)
+	case r.Kind == ReadBalance:
+		return AppendKey(append(b, "*2\r\n$3\r\nGET\r\n"...), "balance", r.Tag, nil)
+	}
+	return AppendKey(append(b, "*2\r\n$3\r\nGET\r\n"...), "order", r.Tag, r.Order)
+}
+
+func appendScript(b []byte, r *Request, nested bool) []byte {
+	s := script{b: b, request: r, nested: nested}
 	if s.nested {
 		s.do()
 	}
@@ -234,67 +246,25 @@ func (s *script) key(name string, suffix []byte) *script {
 
 // AppendKey appends the word name:{tag}, or name:{tag}:suffix, to a command.
 func AppendKey(b []byte, name string, tag, suffix []byte) []byte {
-	var space [96]byte
-	key := append(append(append(append(space[:0], name...), ":{"...), tag...), '}')
-	if len(suffix) > 0 {
-		key = append(append(key, ':'), suffix...)
+	length := len(name) + len(":{}") + len(tag) + min(len(suffix), 1) + len(suffix)
+	if b = append(b, '$'); length >= 10 && length < 100 {
+		b = append(b, byte('0'+length/10), byte('0'+length%10))
+	} else {
+		b = strconv.AppendInt(b, int64(length), 10)
 	}
-	return resp.AppendBulk(b, key)
+	b = append(append(append(append(append(b, '\r', '\n'), name...), ':', '{'), tag...), '}')
+	if len(suffix) > 0 {
+		b = append(append(b, ':'), suffix...)
+	}
+	return append(b, '\r', '\n')
 }
 
 // ParseReply implements Protocol.
 func (Homestead) ParseReply(buffer []byte, r *Request, reply *Reply) (int, error) {
-	if r.Kind == ReadCart && !needsDo(r) {
-		if items, size := parseUsualCart(buffer, reply.Items); size > 0 {
-			reply.Items = items
-			return size, nil
-		}
+	if size := parseUsualReply(buffer, r, reply); size > 0 {
+		return size, nil
 	}
 	return parseAnyReply(buffer, r, reply)
-}
-
-// parseUsualCart reads a whole, well-formed cart in one pass, where parseAnyReply takes
-// two. Half of all replies are carts. It returns a size of zero for anything else.
-func parseUsualCart(b []byte, items []Item) (_ []Item, size int) {
-	count, at := parseHeader(b, 0, '*')
-	for ; count >= 2 && at > 0; count -= 2 {
-		digits, name := parseHeader(b, at, '$')
-		field, next := parseDigits(b, name)
-		if name == 0 || next != name+digits+2 {
-			return nil, 0
-		}
-		length, start := parseHeader(b, next, '$')
-		end := start + length
-		if at = end + 2; start == 0 || at > len(b) || string(b[end:at]) != "\r\n" {
-			return nil, 0
-		}
-		items = append(items, Item{field, b[start:end:end]})
-	}
-	if count != 0 {
-		return nil, 0
-	}
-	return items, at
-}
-
-// parseHeader reads the line that begins a value of the given kind.
-func parseHeader(b []byte, at int, kind byte) (length, next int) {
-	if at >= len(b) || b[at] != kind {
-		return 0, 0
-	}
-	return parseDigits(b, at+1)
-}
-
-// parseDigits reads a line that is a small number, and returns where the next begins, or else zero.
-func parseDigits(b []byte, at int) (n, next int) {
-	const most = 8
-	i := at
-	for ; i < len(b) && i-at < most && b[i]-'0' <= 9; i++ {
-		n = n*10 + int(b[i]-'0')
-	}
-	if i == at || i+1 >= len(b) || b[i] != '\r' || b[i+1] != '\n' {
-		return 0, 0
-	}
-	return n, i + 2
 }
 
 func parseAnyReply(buffer []byte, r *Request, reply *Reply) (int, error) {

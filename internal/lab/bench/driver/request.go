@@ -66,24 +66,31 @@ const (
 
 // A Request is one operation on one user's data.
 type Request struct {
-	Kind  Kind
-	Level Level
-	Field uint8 // the cart item to set or remove
-	Slot  topology.Slot
-	Tag   []byte // names the user
-	Order []byte // names the order to read or store
+	// Owner is the sender's, to recognise the request when it comes back.
+	Owner   any
+	Kind    Kind
+	Level   Level
+	Field   uint8 // the cart item to set or remove
+	Session bool  // whether to send Token and ask for the next one
 	// Indexed has a Checkout add its order to the index, under its Number, and a Load
 	// make that the index's last.
 	Indexed bool
+	Slot    topology.Slot
 	Number  uint32
-	Names   [][]byte
-	Payload []byte   // the item or order to store
-	Items   [][]byte // the cart to load, by field
-	Once    []byte   // if not empty, the id that makes a write exactly-once
-	Session bool     // whether to send Token and ask for the next one
+	Once    []byte // if not empty, the id that makes a write exactly-once
+	Tag     []byte // names the user
+	Order   []byte // names the order to read or store
 	Token   []byte
-	// Owner is the sender's, to recognise the request when it comes back.
-	Owner any
+	Payload []byte // the item or order to store
+	Names   [][]byte
+	Items   [][]byte // the cart to load, by field
+}
+
+// Reset makes a new request of one that has ended. It keeps the Owner, and the memory of all but the Tag.
+func (r *Request) Reset(kind Kind) {
+	r.Kind, r.Level, r.Field, r.Slot, r.Indexed, r.Number, r.Session = kind, Default, 0, 0, false, 0, false
+	r.Tag, r.Order, r.Payload = nil, r.Order[:0], r.Payload[:0]
+	r.Names, r.Items, r.Once, r.Token = r.Names[:0], r.Items[:0], r.Once[:0], r.Token[:0]
 }
 
 // Status says how one attempt at a request ended.
@@ -108,6 +115,12 @@ type Reply struct {
 	Items   []Item
 	Values  [][]byte // names of orders, or orders
 	Region  []byte
+}
+
+func (r *Reply) reset() {
+	items, values := r.Items[:0], r.Values[:0]
+	*r = Reply{}
+	r.Items, r.Values = items, values
 }
 
 // An Item is one entry of a cart.

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"slices"
+	"sort"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -89,8 +90,14 @@ type server struct {
 
 type region struct {
 	servers []*server
-	leaders atomic.Pointer[[topology.Slots]uint16] // indexes into servers
+	leaders atomic.Pointer[[]lead] // by slot
 	worry   chan struct{}
+}
+
+// A lead is the server of the slots from the last lead's end to its own. A table of all slots would not stay in the cache.
+type lead struct {
+	end    topology.Slot
+	server uint16 // an index into region.servers
 }
 
 // A Router picks the server for each request, as a cluster client does: it
@@ -142,13 +149,15 @@ func (r *Router) pick(regionIndex int, slot topology.Slot) *server {
 	region := r.regions[regionIndex]
 	var first int
 	if leaders := region.leaders.Load(); leaders != nil {
-		first = int(leaders[slot])
+		first = int((*leaders)[sort.Search(len(*leaders), func(i int) bool { return (*leaders)[i].end > slot })].server)
 	} else {
 		first = int(slot) % len(region.servers)
 	}
-	for i := range region.servers {
-		if s := region.servers[(first+i)%len(region.servers)]; !s.down.Load() {
-			return s
+	for _, servers := range [...][]*server{region.servers[first:], region.servers[:first]} {
+		for _, s := range servers {
+			if !s.down.Load() {
+				return s
+			}
 		}
 	}
 	return region.servers[first]
@@ -267,6 +276,12 @@ func (r *region) readSlots(conn net.Conn) ([]topology.SlotRange, error) {
 	if len(ranges) == 0 {
 		return nil, errors.New("CLUSTER SLOTS lists no slots")
 	}
-	r.leaders.Store(leaders)
+	var leads []lead
+	for slot, server := range leaders {
+		if slot+1 == len(leaders) || leaders[slot+1] != server {
+			leads = append(leads, lead{topology.Slot(slot + 1), server})
+		}
+	}
+	r.leaders.Store(&leads)
 	return ranges, nil
 }

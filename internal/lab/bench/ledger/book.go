@@ -45,6 +45,13 @@ func newOrder(number uint32, placed receipt) order {
 }
 
 func (b *book) find(number uint32) *order {
+	// The latest orders are all open, so most are found without a search.
+	if back := int(b.last - number); back >= 0 && back < len(b.open) && b.open[len(b.open)-1-back].number == number {
+		return &b.open[len(b.open)-1-back]
+	}
+	if len(b.open) == 0 || number < b.open[0].number {
+		return nil
+	}
 	i, found := slices.BinarySearchFunc(b.open, number, func(o order, number uint32) int { return cmp.Compare(o.number, number) })
 	if !found {
 		return nil

@@ -43,11 +43,21 @@ type cart struct {
 	touched  bool
 }
 
-// Prefetch adds to a batch what checking the account's cart is going to read.
-func (a *Account) Prefetch(batch *prefetch.Batch) {
-	const itemsInALine = 2
-	for i := 0; i < min(len(a.cart.live), MaxFields); i += itemsInALine {
-		prefetch.Value(batch, &a.cart.live[i])
+// Prefetch adds to a batch what checking an answer is going to read, beside the account itself.
+func (a *Account) Prefetch(batch *prefetch.Batch, kind driver.Kind) {
+	c := &a.cart
+	if kind == driver.ReadCart || kind.IsWrite() {
+		prefetch.Slice(batch, c.live[:min(len(c.live), MaxFields)])
+	}
+	if kind.IsWrite() {
+		prefetch.Start(batch, c.replaced)
+		prefetch.Start(batch, c.replaced[len(c.replaced):cap(c.replaced)])
+	}
+	if kind.IsPayment() {
+		prefetch.Start(batch, a.wallet.recent)
+	}
+	if kind == driver.Checkout || kind == driver.ReadOrder {
+		prefetch.Start(batch, a.book.open[max(0, len(a.book.open)-1):])
 	}
 }
 

@@ -211,15 +211,17 @@ func TestAPageListsOnlyPlacedOrdersNewestFirst(t *testing.T) {
 }
 
 func TestEveryByteOfAPayloadIsChecked(t *testing.T) {
-	payload := appendPayload(nil, testShape.ItemBytes, 1, 2, 3)
-	if serial, ok := readPayload(payload, len(payload), 1, 2); !ok || serial != 3 {
-		t.Fatalf("read back %d, %v", serial, ok)
-	}
-	for i := range payload {
-		damaged := slices.Clone(payload)
-		damaged[i] ^= 1
-		if _, ok := readPayload(damaged, len(payload), 1, 2); ok {
-			t.Errorf("missed a flip in byte %d", i)
+	for size := 16; size <= testShape.ItemBytes+16; size++ {
+		payload := appendPayload(nil, size, 1, 2, 3)
+		if serial, ok := readPayload(payload, size, 1, 2); !ok || serial != 3 {
+			t.Fatalf("read back %d, %v", serial, ok)
+		}
+		for bit := range 8 * size {
+			damaged := slices.Clone(payload)
+			damaged[bit/8] ^= 1 << (bit % 8)
+			if _, ok := readPayload(damaged, size, 1, 2); ok {
+				t.Errorf("missed a flip of bit %d in %d bytes", bit, size)
+			}
 		}
 	}
 }

@@ -45,14 +45,13 @@ func readPayload(payload []byte, size int, key uint64, place uint8) (serial uint
 	if len(payload) != size {
 		return 0, false
 	}
-	serial, payload = binary.LittleEndian.Uint32(payload), payload[serialBytes:]
-	n := newNoise(key, place, serial)
-	for ; len(payload) >= 8; payload = payload[8:] {
-		if binary.LittleEndian.Uint64(payload) != n.next() {
-			return 0, false
-		}
+	serial = binary.LittleEndian.Uint32(payload)
+	n, wrong, rest := newNoise(key, place, serial), uint64(0), payload[serialBytes:]
+	for ; len(rest) >= 8; rest = rest[8:] {
+		wrong |= binary.LittleEndian.Uint64(rest) ^ n.next()
 	}
-	var last [8]byte
-	binary.LittleEndian.PutUint64(last[:], n.next())
-	return serial, string(last[:len(payload)]) == string(payload)
+	// What is left is the top of the last eight bytes, and the bottom of the next noise.
+	unused := 64 - 8*uint(len(rest))
+	wrong |= binary.LittleEndian.Uint64(payload[size-8:])>>unused<<unused ^ n.next()<<unused
+	return serial, wrong == 0
 }
