@@ -184,3 +184,36 @@ On 48 nodes, generators opened a connection for each slow request until a return
 The bound of 4,000 for a node is divided among the run's workers by their shares of the load, so generators need not talk to each other. It is a fifth of a node's default limit, and about five times the 750 that travellers' writes need on each of twelve nodes in the burst (estimated). One generator's own limit is usually lower, so runs on one host open as many as before.
 
 Callers return when most of a region's nodes pass, not all, since another fault may keep one node down. A ready node counts as serving, so that releases without `/servingz` can be compared. The wait moves no limit and no waiver, and the writes that time a recovery still go to the returning region at once. The earlier behaviour finds faults in admission that kinder callers would hide, so `--harsh-clients` keeps it.
+
+## Without pipelines
+
+**Problem.** With `--no-pipeline` the generator sent at most about 90,000 operations a second on an idle host. It had one worker for every 200,000 a second, as with pipelines. But here each operation has a `sendto` and a `recvmsg` of its own, and on loopback the first also runs the server's side of TCP. That took 24 µs against the mock, and 29 against nodes, both on a crowded virtual machine. So three workers could send no more than they did.
+
+There is now a worker for every 30,000, which is 17 at 500,000. Two other faults would have shown next. All connections were dialled within the first milliseconds, and a dial that takes 2 s has its server taken for dead. A pool now opens eight at a time at most. And each pool had an equal share of the connections, whatever its load, with a further share whenever a lead moved. A worker's pools now share one number, and take idle connections from each other.
+
+**500,000 was not shown.** The one try was on a host that other work had saturated. It answered 200,000 a second, with 13 workers that got 5.8 cores between them. At the cost above, 500,000 takes 10 to 12 cores. The profile is flat, and two thirds of it is the kernel's. Edge-triggered `epoll` might save 3% (estimated), and was not tried.
+
+**Tokens.** Reads with a token were always pipelined, unless the token came from another region. Those each took a connection, so a region's return opened thousands. Pipelining them all would make the many that need no wait queue behind the few that do. So a read has a connection to itself only while its token is younger than the round trip to where it came from.
+
+## A third cheaper: missed
+
+**Aim.** The generator took 6.4 cores at 2,200,000 a second, and was to cost a third less with the same traffic and checks. **It costs 11% less.** These are nanoseconds of CPU for an operation, from `BenchmarkGenerator` with `-parts 9`, in alternating runs of 6 s on four cores of a crowded AMD EPYC virtual machine.
+
+| Generator | Runs |
+|---|---|
+| Before | 2,365, 2,247, 2,384 |
+| After | 2,082, 2,090, 2,068 |
+
+One build varied from 1,750 to 2,640 within ten minutes, so the changes could not be timed one by one. Their shares of the profile are:
+
+| Change | Before | After |
+|---|--:|--:|
+| Usual replies are parsed in one pass, also inside `HS.DO` | 6.5% | 3.5% |
+| Plain reads are encoded from constants, and an account keeps its tag | 5% | About 2% |
+| An order is found by its distance from the latest, not by a search | 1.4% | Under 0.7% |
+| Leaders are a list of ranges, not a table of slots | 1.5% | 1.1% |
+| Prefetching runs a few operations ahead, not in batches | No clear change | |
+
+**A wrong guess.** A read's request and account were touched a millisecond before its reply, so prefetching them again looked like waste. Without it the generator was no cheaper than at first: 2,416 and 2,099 against 2,390 and 2,338. Even the 7 kB of the table of leaders missed the cache. Next to nothing outlasts a worker's sleep. Binding each worker to a core did not help (2,401 and 2,006, against 2,142 and 1,748 on the same two cores unbound), so the cache is probably lost below the guest.
+
+**What is left.** The kernel takes about 900 ns, mostly for about ten sends a tick and the threads that they wake. Waiting for some twenty lines of memory takes about 500. So a third is out of reach of anything that keeps the batches as they are. Lining workers up with shards would cut the sends by up to a quarter. It was not done, since servers would get larger batches and so look better.
