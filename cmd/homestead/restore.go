@@ -28,6 +28,9 @@ user's at once. A user who has any of them now is left alone, unless --replace
 is given, with --at. That makes the user's chosen keys exactly what they were. One
 who has made or received a send since is left alone too, unless --break-sends is given.
 
+Another cluster's backup only adds users. It needs --other-cluster and
+--break-sends, and leaves alone anyone whom this cluster has erased.
+
 It reads the backup once before it writes, so a damaged one changes nothing.
 A user who has been erased since the moment is never restored.`,
 		Args: cobra.NoArgs,
@@ -44,7 +47,7 @@ A user who has been erased since the moment is never restored.`,
 	addPartitionFlag(cmd, &partitions)
 	flags.StringVar(&pattern, "match", "", "restore the keys that match this `glob`")
 	flags.BoolVar(&o.Replace, "replace", false, "overwrite and delete the chosen keys that a user has now; it needs --at")
-	flags.BoolVar(&o.OtherCluster, "other-cluster", false, "allow chosen users to come from another cluster's backup")
+	flags.BoolVar(&o.OtherCluster, "other-cluster", false, "add chosen users from another cluster's backup; it needs --break-sends, and cannot --replace")
 	flags.BoolVar(&o.OthersStopped, "others-stopped", false, "finish a whole restore although an earlier run was killed, or its machine lost")
 	flags.BoolVar(&o.SkipVerify, "skip-verify", false, "do not read the backup first; damage then stops the restore partway")
 	addBreakSendsFlag(cmd, &o.BreakSends)
@@ -113,23 +116,29 @@ func reportRestore(cmd *cobra.Command, r restore.Result) error {
 	if r.Homeless > 0 {
 		err = errors.Join(err, fmt.Errorf("%d partitions have lost their homes and pins, as the backup does not name the region that was added for them", r.Homeless))
 	}
-	if r.Partial > 0 {
-		err = errors.Join(err, fmt.Errorf("%d partitions, such as %.64q, were themselves being restored at that moment: restore them from another, with --replace", r.Partial, r.PartialExample))
+	if with := "--replace"; r.Partial > 0 {
+		if r.Foreign {
+			with = "--other-cluster --break-sends"
+		}
+		err = errors.Join(err, fmt.Errorf("%d partitions, such as %.64q, were themselves being restored at that moment: restore them from another, with %s", r.Partial, r.PartialExample, with))
 	}
 	if r.HadNote {
 		err = errors.Join(err, fmt.Errorf("left out partition %q; unless a client made it, the cluster was itself being filled at that moment, and lacked some keys", restore.NoteKey))
 	}
 	if r.WithSends > 0 {
-		err = errors.Join(err, fmt.Errorf("left %d partitions alone, such as %.64q, as they have made or received other sends than at that moment, or may have before they came to this cluster, "+
+		err = errors.Join(err, fmt.Errorf("left %d partitions alone, such as %.64q, as they have made or received other sends than at that moment, "+
 			"and the other sides of those would stand: "+
 			"if those touch no chosen key, or you will settle them yourself, add --break-sends", r.WithSends, r.SendsExample))
 	}
 	if r.OtherErasure > 0 {
-		err = errors.Join(err, fmt.Errorf("left %d partitions alone, such as %.64q, as they have an erasure in this cluster that the backup does not list, "+
+		err = errors.Join(err, fmt.Errorf("left %d partitions alone, such as %.64q, as they have an erasure in this cluster, "+
 			"and two clusters' clocks cannot tell whether it came before that moment; if you know that it did, `homestead export --from` has their keys", r.OtherErasure, r.OtherErasureExample))
 	}
-	if r.Exist > 0 {
-		err = errors.Join(err, fmt.Errorf("left %d partitions alone, such as %.64q, as they have some of the chosen keys, or are half restored: add --replace, or narrow the choice with --match", r.Exist, r.Example))
+	if remedy := "add --replace"; r.Exist > 0 {
+		if r.Foreign {
+			remedy = "delete those keys first"
+		}
+		err = errors.Join(err, fmt.Errorf("left %d partitions alone, such as %.64q, as they have some of the chosen keys, or are half restored: %s, or narrow the choice with --match", r.Exist, r.Example, remedy))
 	}
 	return err
 }

@@ -73,7 +73,7 @@ func TestAWholeRestoreKeepsClientsAway(t *testing.T) {
 	w.expectTool(false, "had yet to fill it", "export", "--addr", w.addrIn(usWest), "--match", key)
 	amid := buckettest.Folder(t)
 	w.expectTool(true, "has every write", "backup", "create", "--no-encrypt", "--to", amid, "--addr", w.addrIn(usWest))
-	w.expectTool(false, "was itself being filled", "restore", "--from", amid, "--addr", old.addrIn(usWest), "--match", "*", "--other-cluster")
+	w.expectTool(false, "was itself being filled", "restore", "--from", amid, "--addr", old.addrIn(usWest), "--match", "*", "--other-cluster", "--break-sends")
 	w.awaitPage(usWest, "/servingz", "is being restored")
 	w.awaitPage(usWest, "/servingz/anywhere", "serving\n") // or no Service would lead the next run to a gateway
 	w.surely(usWest, "HS.LOAD", key, 1, 0, "fence", "*")   // as a run leaves it that is interrupted while the user has more keys
@@ -89,7 +89,7 @@ func TestAWholeRestoreKeepsClientsAway(t *testing.T) {
 	w.surely(usWest, "HS.FENCE", "OFF")
 	w.surely(usWest, "SET", key, "confirmed")
 	w.expectTool(false, "only fills an empty one", restore...)
-	addMissing := append(restore, "--match", "*", "--other-cluster")
+	addMissing := append(restore, "--match", "*", "--other-cluster", "--break-sends")
 	w.expectTool(false, `left 1 partitions alone, such as "a"`, addMissing...)
 	w.expectAll(usWest, "strong", "old", halfWritten)
 	w.expectTool(true, "confirmed", "export", "--addr", w.addrIn(usWest))

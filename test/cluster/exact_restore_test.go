@@ -49,7 +49,7 @@ func TestAResumedRestoreKeepsHomesAndPinsAndNoErasedUser(t *testing.T) {
 	old.surely(usWest, "SET", "{back}", "teapot")
 	create()
 	w.expectTool(true, "Restored", append(restore, "--others-stopped")...)
-	w.expectTool(true, "Restored 1 key", append(restore, "--partition", "back", "--other-cluster")...)
+	w.expectTool(false, `"back", as they have an erasure`, append(restore, "--partition", "back", "--other-cluster", "--break-sends")...)
 	w.awaitText("true", func() string { return fmt.Sprint(redis.HasErrorPrefix(w.do(usWest, order...).Err(), "ERASED")) })
 	w.expectAll(usWest, "strong", nil, "{late}")
 	for tag, place := range places {
@@ -166,7 +166,7 @@ func TestAnotherClustersErasureNeitherCountsHereNorOutdatesOurs(t *testing.T) {
 	old.surely(usWest, wish...)
 	old.surely(usWest, "SET", "wishes:{bob}", "teapot")
 	old.expectTool(true, "has every write", "backup", "create", "--no-encrypt", "--to", theirs, "--addr", old.addrIn(usWest))
-	wishes := []string{"restore", "--from", theirs, "--addr", w.addrIn(usWest), "--other-cluster", "--break-sends", "--match", "wishes:*", "--replace"}
+	wishes := []string{"restore", "--from", theirs, "--addr", w.addrIn(usWest), "--other-cluster", "--break-sends", "--match", "wishes:*"}
 	w.expectTool(true, "Restored 2 keys", wishes...)
 	for _, repeat := range [][]any{order, wish} {
 		if err := w.do(usWest, repeat...).Err(); redis.HasErrorPrefix(err, "ERASED") {
@@ -181,35 +181,70 @@ func TestAnotherClustersErasureNeitherCountsHereNorOutdatesOurs(t *testing.T) {
 	w.surely(usWest, "HS.ERASE", "{ann}")
 	w.surely(usWest, "HS.ERASE", "{bob}")
 	w.surely(usWest, "HS.LOAD", "ann", 0, math.MaxInt64, "put", command.Tombstone([]byte("ann"), time.Now().Add(time.Hour).UnixMilli())) // so that hers is surely the later
-	w.expectTool(false, "Left out 1 that have been erased", wishes...)
-	w.expectTool(false, `left 1 partitions alone, such as "bob", as they have an erasure`, wishes...)
+	w.expectTool(false, "left 2 partitions alone", wishes...)
+	w.expectAll(usWest, "strong", nil, "wishes:{ann}", "wishes:{bob}")
 }
 
-func TestACatchUpRestoresAUserWhoWasErasedAgainInTheOtherCluster(t *testing.T) {
+func TestAnotherClustersBackupOnlyAddsUsers(t *testing.T) {
 	options := dev.Options{Shards: 1, Workload: twoNearRegions()}
 	old, w := startWith(t, options), open(t, devtest.Start(t, options).ManifestPath())
 	url := buckettest.Folder(t)
-	comeBack := func(key string) {
-		for _, user := range []string{"{ann}", "{bob}"} {
-			old.surely(usWest, "HS.ERASE", user)
-			old.surely(usWest, "SET", key+user, "tulips")
-		}
-		old.expectTool(true, "has every write", "backup", "create", "--no-encrypt", "--to", url, "--addr", old.addrIn(usWest))
-	}
-	comeBack("address:")
-	w.expectTool(true, "Restored 2 keys", "restore", "--from", url, "--addr", w.addrIn(usWest))
-	w.surely(usWest, "HS.ERASE", "{bob}")
+	create := []string{"backup", "create", "--no-encrypt", "--to", url, "--addr", old.addrIn(usWest)}
+	old.surely(usWest, "HS.ERASE", "{ann}")
 	old.surely(usWest, "HS.LOAD", "bob", 0, math.MaxInt64, "put", command.Tombstone([]byte("bob"), time.Now().Add(time.Hour).UnixMilli())) // as by a fast clock
-	comeBack("cart:")
-	comeBack("order:")
-	catchUp := []string{"restore", "--from", url, "--addr", w.addrIn(usWest), "--other-cluster", "--break-sends", "--replace"}
-	w.expectTool(true, "Restored 1 key", append(catchUp, "--partition", "ann")...)
-	w.expectTool(false, `such as "bob", as they have an erasure`, append(catchUp, "--partition", "bob")...)
-	for user, want := range map[string]string{"{ann}": "[[tulips <nil>]]", "{bob}": "[[<nil> <nil>]]"} {
-		if got := w.strongly(usWest, user, []any{"MGET", "order:" + user, "address:" + user}); got != want {
-			t.Errorf("the keys of %s read %s", user, got)
-		}
+	old.surely(usWest, "SET", "{kept}", "old")
+	old.expectTool(true, "has every write", create...)
+	w.expectTool(true, "Restored 1 key", "restore", "--from", url, "--addr", w.addrIn(usWest))
+
+	w.surely(usWest, "HS.ERASE", "{bob}") // which gets the same date as his next in the other cluster
+	w.surely(usWest, "HS.ERASE", "{carl}")
+	old.surely(usWest, "HS.ERASE", "{ann}")
+	old.surely(usWest, "HS.ERASE", "{bob}")
+	for _, key := range []string{"{ann}", "{bob}", "{carl}", "{kept}", "{added}"} {
+		old.surely(usWest, "SET", key, "new")
 	}
+	old.expectTool(true, "has every write", create...)
+	add := []string{"restore", "--from", url, "--addr", w.addrIn(usWest), "--other-cluster"}
+	w.expectTool(false, "add --break-sends", append(add, "--partition", "added")...) // who may have sent their last key before an export
+	w.expectTool(false, "only adds users", append(add, "--partition", "kept", "--break-sends", "--replace", "--at", "latest")...)
+	w.expectAll(usWest, "strong", nil, "{added}")
+	add = append(add, "--break-sends")
+	for _, user := range []string{"ann", "bob", "carl"} {
+		w.expectTool(false, fmt.Sprintf("%q, as they have an erasure", user), append(add, "--partition", user)...)
+	}
+	w.expectTool(false, "delete those keys first", append(add, "--match", "*")...)
+	w.expectAll(usWest, "strong", nil, "{ann}", "{bob}", "{carl}")
+	w.expectAll(usWest, "strong", "old", "{kept}")
+	w.expectAll(usWest, "strong", "new", "{added}")
+}
+
+func TestTheSameCommandFinishesAnotherClustersUser(t *testing.T) {
+	options := dev.Options{Shards: 1, Workload: twoNearRegions()}
+	old, w := startWith(t, options), open(t, devtest.Start(t, options).ManifestPath())
+	url := buckettest.Folder(t)
+	for _, user := range []string{"{ann}", "{bob}", "{eve}", "{own}"} {
+		old.surely(usWest, "HS.ERASE", user)
+		old.surely(usWest, "SET", "order:"+user, "tulips")
+	}
+	old.expectTool(true, "has every write", "backup", "create", "--no-encrypt", "--to", url, "--addr", old.addrIn(usWest))
+	add := []string{"restore", "--from", url, "--addr", w.addrIn(usWest), "--other-cluster", "--break-sends", "--partition"}
+
+	w.surely(usWest, "HS.LOAD", "ann", 7, 0, "fence", "") // as a run for all keys leaves it that is killed
+	w.expectTool(true, "Restored 1 key", append(add, "ann")...)
+
+	w.surely(usWest, "SET", "name:{bob}", "Bob")
+	w.surely(usWest, "HS.LOAD", "bob", 7, 0, "fence", "\x00added order:*")
+	w.expectTool(false, "half restored", append(add, "bob")...) // which would delete his name
+	w.expectTool(true, "Restored 1 key", append(add, "bob", "--match", "order:*")...)
+	w.expectAll(usWest, "strong", "Bob", "name:{bob}")
+
+	w.surely(usWest, "HS.LOAD", "eve", 7, 0, "fence", "") // and a whole restore that was given up has brought a tombstone
+	w.surely(usWest, "HS.LOAD", "eve", 7, 0, "put", command.Tombstone([]byte("eve"), 1))
+	w.expectTool(true, "Restored 1 key", append(add, "eve")...)
+	w.expectAll(usWest, "strong", "tulips", "order:{ann}", "order:{bob}", "order:{eve}")
+
+	w.surely(usWest, "HS.LOAD", "own", 7, 0, "fence", "*") // of a replacement from this cluster's backup
+	w.expectTool(false, "half restored", append(add, "own")...)
 }
 
 func TestRestoringOneUserKeepsTheTotalOfTheirSends(t *testing.T) {
@@ -242,17 +277,10 @@ func TestRestoringOneUserKeepsTheTotalOfTheirSends(t *testing.T) {
 	if got := balances(); got != "[-10][15][-5]" {
 		t.Errorf("restores that were refused have left %s", got)
 	}
-	moved := open(t, devtest.Start(t, dev.Options{Shards: 1, Workload: twoNearRegions()}).ManifestPath()) // with her keys and no counter, as after an import
-	there := []string{"restore", "--from", url, "--addr", moved.addrIn(usWest), "--other-cluster", "--partition"}
-	moved.surely(usWest, "SET", "{ann}", -10)
-	moved.expectTool(false, "add --break-sends", append(there, "ann", "--replace")...)
-	moved.surely(usWest, "SET", "{large}", -5) // whose first send came after the moment
-	moved.expectTool(false, "add --break-sends", append(there, "large", "--replace")...)
-	moved.expectTool(false, "add --break-sends", append(there, "large", "--match", "*1")...)
-	moved.expectTool(true, "of 1 partition", append(there, "bob", "--replace")...) // who is new
-	moved.expectTool(true, "of 1 partition", append(there, "large", "--replace", "--break-sends")...)
-	moved.surely(usWest, "HS.LOAD", "{large}", 3, 0, "fence", "*") // as if that had been killed
-	moved.expectTool(false, "add --break-sends", append(there, "large", "--replace")...)
+	moved := open(t, devtest.Start(t, dev.Options{Shards: 1, Workload: twoNearRegions()}).ManifestPath())
+	there := []string{"restore", "--from", url, "--addr", moved.addrIn(usWest), "--other-cluster", "--match", "*"}
+	moved.expectTool(false, "add --break-sends", there...)
+	moved.expectTool(true, "Restored 9 keys of 3 partitions", append(there, "--break-sends")...)
 	w.expectTool(true, "of 3 partitions", append(restore, "--match", "*", "--break-sends")...)
 	w.awaitText("[-5][5][<nil>]", balances)
 

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/base/wire"
@@ -52,30 +51,12 @@ type erasure struct {
 	tombstone store.Write
 }
 
-// erasures returns the last that each of a shard's partitions is known to have had.
-func (m *Moment) erasures(ctx context.Context, shard topology.Shard) (map[string]erasure, error) {
-	lists, err := m.tombstonesOf(ctx, shard)
-	return lastErasures(lists...), err
-}
-
-// ErasureDates returns each partition's, in order. It lacks those that were followed by another before they were backed up, or that have been pruned.
-func (m *Moment) ErasureDates(ctx context.Context, shard topology.Shard) (atMillis map[string][]int64, _ error) {
-	lists, err := m.tombstonesOf(ctx, shard)
-	atMillis = map[string][]int64{}
-	for w := range store.Writes(slices.Concat(lists...)) {
-		name, at, _ := erasureIn(w)
-		atMillis[string(name)] = append(atMillis[string(name)], at)
-	}
-	for _, dates := range atMillis {
-		slices.Sort(dates)
-	}
-	return atMillis, err
-}
-
-// tombstonesOf returns all that bear on the moment. Tombstones stay for good, so an earlier generation's are in the copy that
+// erasures returns the last of each partition that bears on the moment.
+//
+// Tombstones stay for good, so an earlier generation's are in the copy that
 // is read, unless an order has given them up. The user was then served again, and such an erasure must not hide their later writes.
 // The furthest generation counts even if it is an earlier one, as a second writer can go on with that.
-func (m *Moment) tombstonesOf(ctx context.Context, shard topology.Shard) ([]tombstones, error) {
+func (m *Moment) erasures(ctx context.Context, shard topology.Shard) (map[string]erasure, error) {
 	generations, err := m.skimmed(ctx, shard)
 	if err != nil {
 		return nil, err
@@ -93,7 +74,7 @@ func (m *Moment) tombstonesOf(ctx context.Context, shard topology.Shard) ([]tomb
 	}); err != nil {
 		return nil, err
 	}
-	return lists, nil
+	return lastErasures(lists...), nil
 }
 
 func lastErasures(lists ...tombstones) map[string]erasure {

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	mathrand "math/rand/v2"
 	"slices"
-	"sort"
 	"time"
 
 	"github.com/redis/go-redis/v9"
@@ -33,8 +32,6 @@ const (
 var (
 	errTooSlow = errors.New("the cluster does not take so large a write")
 	errNoMatch = errors.New("no key of the backup matches at that moment; nothing was restored")
-
-	errOtherErasure = errors.New("the user has an erasure that the backup does not list")
 )
 
 func (j *job) restoreChosen(ctx context.Context, a *archive.Archive) error {
@@ -54,13 +51,6 @@ func (j *job) restoreChosen(ctx context.Context, a *archive.Archive) error {
 		return err
 	}
 	err := j.pass(ctx, "restoring", shards, func(ctx context.Context, shard topology.Shard) error {
-		var erasures map[string][]int64
-		if j.foreign {
-			var err error
-			if erasures, err = j.moment.ErasureDates(ctx, shard); err != nil {
-				return err
-			}
-		}
 		s := j.newSender(ctx)
 		err := j.moment.Each(ctx, shard, func(p *archive.Partition) error {
 			if j.leavesOutNote(p) {
@@ -70,13 +60,10 @@ func (j *job) restoreChosen(ctx context.Context, a *archive.Archive) error {
 			if j.count(func(r *Result) { r.Lost += int64(u.Lost) }); p.Fenced() {
 				j.count(func(r *Result) { r.notePartial(p) })
 			} else if u.Keys > 0 || j.hasOnlyExpired(p) {
-				if j.hasOtherSends(p, u) {
+				if j.hasOtherSends(p) {
 					return j.settle(u, errOtherSends)
 				}
 				region, _ := j.homeOf(p)
-				if err := s.leaveErasureBehind(j.serverFor(region), u, erasures[string(u.name)]); err != nil {
-					return j.settle(u, err)
-				}
 				return s.replace(j.serverFor(region), u)
 			} else if p.Erased {
 				j.count(func(r *Result) { r.Erased++ })
@@ -91,40 +78,19 @@ func (j *job) restoreChosen(ctx context.Context, a *archive.Archive) error {
 	return err
 }
 
-// leaveErasureBehind is for a user who was erased in another cluster, and came back. Here that erasure would
-// void their replies, and hide them from this cluster's own backups. Nor can its date be compared
-// with that of one here. So an erasure here counts as earlier only if it has one of the backup's dates, as after a whole restore.
-func (s *sender) leaveErasureBehind(to *load.Server, u *user, dates []int64) error {
-	if !s.foreign || u.ErasedAt == 0 {
-		return nil
+// leaveErasureBehind is for a user who was erased before the moment, and came back. The cluster has that tombstone
+// already, unless it is another's or was given up. Then it would hide the user from this cluster's own backups.
+//
+// Another cluster's erasure would also void their replies here. Nor can its date be compared with that of one here, so any of those fails their steps.
+func (j *job) leaveErasureBehind(u *user) {
+	unkeyed := slices.DeleteFunc(slices.Clone(u.Writes[:u.Unkeyed]), func(w store.Write) bool {
+		_, _, tombstone := command.Erasure(w.Slot, w.Space, w.Key, w.Value)
+		return tombstone
+	})
+	if j.foreign {
+		unkeyed, u.ErasedAt = movedIDs(unkeyed, u.name, j.nowMillis), 0
 	}
-	var failed error
-	erasedFrom := func(atMillis int64) bool {
-		err := do(s.ctx, to, s.erasedUser(u.name, atMillis).step(0, command.LoadPut, nil)...).Err()
-		erased := redis.HasErrorPrefix(err, command.LoadErasedCode)
-		if err != nil && !erased {
-			failed = fmt.Errorf("restoring %.64q: %w", u.name, err)
-		}
-		return erased
-	}
-	var here int64 // the date of the tombstone in this cluster
-	if erasedFrom(1) {
-		if erasedFrom(u.ErasedAt) { // by the same, or by one that fails the user's own steps
-			return nil
-		}
-		if n := sort.Search(len(dates), func(i int) bool { return dates[i] >= u.ErasedAt || !erasedFrom(dates[i]) }); n > 0 {
-			here = dates[n-1]
-		}
-		if erasedFrom(here + 1) {
-			return cmp.Or(failed, errOtherErasure)
-		}
-	}
-	if failed != nil {
-		return failed
-	}
-	ids := movedIDs(u.Writes[:u.Unkeyed], u.name, s.nowMillis)
-	u.Writes, u.Unkeyed, u.ErasedAt = append(ids, u.Writes[u.Unkeyed:]...), len(ids), here
-	return nil
+	u.Writes, u.Unkeyed = append(unkeyed, u.Writes[u.Unkeyed:]...), len(unkeyed)
 }
 
 // hasOnlyExpired reports whether a user without keys had some at the moment, and so is to be replaced all the same.
@@ -194,10 +160,18 @@ func leftKeys(reply *redis.Cmd) bool {
 }
 
 func (s *sender) replace(to *load.Server, u *user) error {
-	whole := *u
+	backedUp := *u
+	s.leaveErasureBehind(u)
+	added := *u
 	settle := func(err error) error {
-		if !u.replaces && string(s.Pattern) == "*" && redis.HasErrorPrefix(err, command.LoadFencedCode) {
-			err = s.inherit(to, whole)
+		switch inherits := !u.replaces && (s.foreign || string(s.Pattern) == "*"); {
+		case inherits && redis.HasErrorPrefix(err, command.LoadFencedCode):
+			err = s.inherit(to, added)
+		case inherits && redis.HasErrorPrefix(err, command.LoadErasedCode) && backedUp.ErasedAt > added.ErasedAt && string(s.Pattern) == "*":
+			// The tombstone may be a piece that a whole restore has written, and then the fence is there too.
+			if refusal := s.inherit(to, backedUp); !redis.HasErrorPrefix(refusal, command.LoadFencedCode) {
+				err = refusal
+			}
 		}
 		return s.settle(u, err)
 	}
@@ -271,21 +245,33 @@ func (s *sender) putUnkeyed(to *load.Server, u *user) error {
 // replaceInSteps is for a user who is too large for one write.
 func (s *sender) replaceInSteps(to *load.Server, u *user) error {
 	nonce := mathrand.Uint64() | 1
-	fence := []load.Command{u.step(nonce, command.LoadFence, s.Pattern)}
-	if s.foreign && s.BreakSends { // or else a later restore would take the fence for that of a user who is new
-		fence = append(fence, u.step(nonce, command.LoadPut, store.AppendPut(nil, command.CounterWrite(u.name, nil))))
-	}
 	if u.replaces {
-		return s.writeFenced(to, u, nonce, once(u, s.unlessSent(u, fence...)...))
+		return s.writeFenced(to, u, nonce, once(u, s.unlessSent(u, u.step(nonce, command.LoadFence, s.Pattern))...))
 	}
-	return s.writeFenced(to, u, nonce, s.write(u, 0, s.afterRoom(u, fence...)...))
+	return s.writeFenced(to, u, nonce, s.write(u, 0, s.afterRoom(u, u.step(nonce, command.LoadFence, s.fenceLabel()))...))
 }
 
-// inherit finishes a user, if a whole restore that was given up has left them half written.
+// fenceLabel returns what a fence is to say of the keys behind it. That is the pattern, by which Replace takes it over. Another
+// cluster's users cannot be replaced, so theirs says that no client wrote those keys. For all keys, so does that of a whole restore.
+func (j *job) fenceLabel() []byte {
+	if j.foreign {
+		return j.addedLabel()
+	}
+	return j.Pattern
+}
+
+func (j *job) addedLabel() []byte {
+	if string(j.Pattern) == "*" {
+		return nil
+	}
+	return append([]byte("\x00added "), j.Pattern...)
+}
+
+// inherit finishes a user, if a whole restore that was given up, or one from another cluster, has left them half written.
 func (s *sender) inherit(to *load.Server, u user) error {
 	nonce := mathrand.Uint64() | 1
-	u.replaces, u.Sending = true, true // as restored sends may be waiting at their fence
-	return s.writeFenced(to, &u, nonce, once(&u, append([]load.Command{u.step(nonce, command.LoadInherit, nil)}, s.unlessSent(&u)...)...))
+	u.replaces = true
+	return s.writeFenced(to, &u, nonce, once(&u, append([]load.Command{u.step(nonce, command.LoadInherit, s.addedLabel())}, s.unlessSent(&u)...)...))
 }
 
 // writeFenced begins with the write that fences a user. An interruption waits for it from then on.
@@ -302,10 +288,12 @@ func (s *sender) writeFenced(to *load.Server, u *user, nonce uint64, fence load.
 	}
 	if redis.HasErrorPrefix(err, command.LoadFencedCode) {
 		return fmt.Errorf("partition %.64q: %w", u.name, err)
-	} else if err != nil && !redis.HasErrorPrefix(err, command.LoadErasedCode) {
-		return fmt.Errorf("partition %.64q refuses its clients until it has been restored with --replace: %s", u.name, err.Error())
+	} else if err == nil || redis.HasErrorPrefix(err, command.LoadErasedCode) {
+		return err
+	} else if s.foreign {
+		return fmt.Errorf("partition %.64q refuses its clients until the same command has finished: %s", u.name, err.Error())
 	}
-	return err
+	return fmt.Errorf("partition %.64q refuses its clients until it has been restored with --replace: %s", u.name, err.Error())
 }
 
 func (s *sender) writeSteps(ctx context.Context, to *load.Server, u *user, nonce uint64) error {
@@ -336,14 +324,14 @@ func (j *job) settle(u *user, err error) (fatal error) {
 		switch {
 		case err == nil:
 			r.Users, r.Keys = r.Users+1, r.Keys+int64(u.Keys)
+		case redis.HasErrorPrefix(err, command.LoadErasedCode) && j.foreign:
+			r.OtherErasure, r.OtherErasureExample = r.OtherErasure+1, u.name
 		case redis.HasErrorPrefix(err, command.LoadErasedCode):
 			r.Erased++
 		case redis.HasErrorPrefix(err, command.LoadExistsCode), !j.Replace && redis.HasErrorPrefix(err, command.LoadFencedCode):
 			r.Exist, r.Example = r.Exist+1, u.name
 		case redis.HasErrorPrefix(err, command.LoadSendsCode):
 			r.WithSends, r.SendsExample = r.WithSends+1, u.name
-		case errors.Is(err, errOtherErasure):
-			r.OtherErasure, r.OtherErasureExample = r.OtherErasure+1, u.name
 		default:
 			fatal = err
 		}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
+	"github.com/homestead-db/homestead/internal/backup/archive"
 	"github.com/homestead-db/homestead/internal/redis/command"
 	"github.com/homestead-db/homestead/internal/redis/resp"
 	"github.com/homestead-db/homestead/internal/transfer/load"
@@ -110,4 +111,16 @@ func TestARestoreSoonLeavesAHomeThatIsSilent(t *testing.T) {
 			t.Errorf("it takes %v (%v)", time.Since(began), err)
 		}
 	})
+}
+
+// An order may have given that erasure up. Its tombstone would then hide the user in every moment between the order and the restore.
+func TestAChosenUserBringsNoTombstone(t *testing.T) {
+	tombstone := command.Tombstone([]byte("ann"), 5)
+	for foreign, erasedAt := range map[bool]int64{false: 5, true: 0} {
+		j := &job{foreign: foreign}
+		u := j.userOf(&archive.Partition{Name: []byte("ann"), Effects: tombstone})
+		if j.leaveErasureBehind(u); len(u.Writes) > 0 || u.Unkeyed > 0 || u.ErasedAt != erasedAt {
+			t.Errorf("from another cluster (%t), the user has %+v", foreign, u.Load)
+		}
+	}
 }

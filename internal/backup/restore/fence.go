@@ -17,7 +17,7 @@ import (
 
 var (
 	errUnfenced = errors.New("the cluster has been open to clients since this restore began, and going on could overwrite their writes; " +
-		"begin with a new cluster, or add the missing users with --match '*' --other-cluster")
+		"begin with a new cluster, or add the missing users with --match '*' --other-cluster --break-sends")
 	errFenceUnsettled = errors.New("some shard does not take the order to fence clients out or let them in; see `homestead status`")
 )
 

@@ -61,7 +61,7 @@ func (m *Import) CountSenders(ctx context.Context) (senders int, err error) {
 	return senders, err
 }
 
-// CopyOnceIDs gives the cluster those of the source, and marks the users who have had a send there, whom a restore from the source's backup must leave alone. It fails if a send is under way.
+// CopyOnceIDs gives the cluster those of the source, and marks the users who have had a send there, whom a restore to before the import must leave alone. It fails if a send is under way.
 func (m *Import) CopyOnceIDs(ctx context.Context) error {
 	loader := m.To.NewLoader(ctx)
 	put := func(u *user) error {

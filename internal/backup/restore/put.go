@@ -162,7 +162,7 @@ func (j *job) erasedUser(name []byte, atMillis int64) *user {
 }
 
 // erase deletes the keys first. The tombstone says that all is done, should this run be interrupted too.
-// It gets the backup's date, or a user who came back could not be restored from a later moment.
+// It gets the backup's date, as the sends that must fail have theirs by the same clocks.
 func (j *job) erase(ctx context.Context, u *user) error {
 	backdate := (&user{name: u.name, Load: command.Load{ErasedAt: math.MaxInt64}}).step(0, command.LoadPut, command.Tombstone(u.name, u.ErasedAt+1))
 	for {

@@ -32,7 +32,7 @@ type Options struct {
 	Pattern    []byte
 	// Replace deletes the chosen keys that a user has. Without it, such a user is left alone.
 	Replace bool
-	// OtherCluster allows chosen users to come from a backup of another cluster.
+	// OtherCluster allows chosen users to be added from a backup of another cluster.
 	OtherCluster bool
 	// Shards are the backup's that this run of a whole restore is to do. The default is all.
 	Shards []topology.Shard
@@ -49,7 +49,9 @@ type Options struct {
 
 // A Result says what a restore has done.
 type Result struct {
-	At          stream.Date
+	At stream.Date
+	// Foreign says that the backup is of another cluster.
+	Foreign     bool
 	Users, Keys int64
 	// Lost keys were left out, as a patch did not fit their values.
 	Lost int64
@@ -59,7 +61,7 @@ type Result struct {
 	// WithSends counts the users, such as SendsExample, who were left alone as they have made or received sends since the moment.
 	WithSends    int64
 	SendsExample []byte
-	// OtherErasure counts the users, such as OtherErasureExample, who were left alone as they may have been erased since the moment.
+	// OtherErasure counts the users, such as OtherErasureExample, who were left alone as this cluster has erased them, and the backup is another's.
 	OtherErasure        int64
 	OtherErasureExample []byte
 	// Unfinished counts the shards that other runs of a whole restore have yet to do.
@@ -78,6 +80,14 @@ func (r *Result) notePartial(p *archive.Partition) {
 		r.Partial, r.PartialExample = r.Partial+1, p.Name
 	}
 }
+
+// Neither the dates of two clusters nor their records of sends can be compared. So another cluster's backup only adds users.
+var (
+	errOnlyAdds = errors.New("another cluster's backup only adds users, so leave out --replace: delete the chosen keys first if they are to be replaced; " +
+		"a user whom a killed run has left half written needs only the same command again")
+	errForeignSends = errors.New("this cluster cannot know what another's users have sent or received since that moment; " +
+		"if no send touches the chosen keys, or you will settle those yourself, add --break-sends")
+)
 
 // A job is one run of a restore.
 type job struct {
@@ -117,6 +127,7 @@ func Run(ctx context.Context, a *archive.Archive, target redis.Options, o Option
 	defer j.close()
 	j.near.OnAbandoned(j.noteAbandoned)
 	j.foreign = !a.Same(&cluster.Origin)
+	j.result.Foreign = j.foreign
 	whole := len(o.Partitions) == 0 && o.Pattern == nil
 	switch {
 	case whole && o.Replace:
@@ -128,6 +139,10 @@ func Run(ctx context.Context, a *archive.Archive, target redis.Options, o Option
 		err = errors.New("--shards is only for a whole restore")
 	case j.foreign && !o.OtherCluster:
 		err = fmt.Errorf("the backup is of another cluster (%.64q, founding %.64q); if you mean that, add --other-cluster", a.Cluster, a.Founding)
+	case j.foreign && o.Replace:
+		err = errOnlyAdds
+	case j.foreign && !o.BreakSends:
+		err = errForeignSends
 	default:
 		j.dialHomes(ctx, cluster, target)
 		for _, home := range j.homes {

@@ -19,8 +19,6 @@ const errOtherSends load.Refusal = command.LoadSendsCode
 func (j *job) unlessSent(u *user, steps ...load.Command) []load.Command {
 	if j.BreakSends {
 		return steps
-	} else if j.mayBeNew(u) {
-		return slices.Insert(steps, 0, u.step(0, command.LoadCounterIfAny, u.Counter))
 	}
 	return slices.Insert(steps, 0, u.step(0, command.LoadCounter, u.Counter))
 }
@@ -32,9 +30,6 @@ func (j *job) afterRoom(u *user, steps ...load.Command) []load.Command {
 	}
 	return slices.Insert(j.unlessSent(u, steps...), 0, j.makeRoom(u))
 }
-
-// mayBeNew reports whether a user may come to a cluster that has had none of their sends.
-func (j *job) mayBeNew(u *user) bool { return j.foreign && !u.Sending }
 
 // captureSends is for a moment from before format 7. The sends that were received in an earlier one show only in a copy of the shard.
 func (j *job) captureSends(ctx context.Context) error {
@@ -55,7 +50,6 @@ func (j *job) captureSends(ctx context.Context) error {
 }
 
 // hasOtherSends reports what captureSends has found of a user.
-func (j *job) hasOtherSends(p *archive.Partition, u *user) bool {
-	digest, found := j.sends[string(p.Name)]
-	return j.sends != nil && (found || !j.mayBeNew(u)) && digest != command.DigestOfSends(p.Effects)
+func (j *job) hasOtherSends(p *archive.Partition) bool {
+	return j.sends != nil && j.sends[string(p.Name)] != command.DigestOfSends(p.Effects)
 }

@@ -138,12 +138,13 @@ func (r *Runner) loadFence(nonce uint64, pattern []byte) error {
 	return r.ok()
 }
 
-// loadInherit takes over a partition that no client has written to, as it was fenced before the cluster had any.
-func (r *Runner) loadInherit(nonce uint64) error {
-	if old := r.report.Fence; r.env.Fenced || old != fenceOf(old>>32, nil) {
+// loadInherit takes over keys that no client has written, as they were fenced while there were none.
+// The fence's label says so, and stays, since this run may be killed too.
+func (r *Runner) loadInherit(nonce uint64, label []byte) error {
+	if old := r.report.Fence; r.env.Fenced || old != fenceOf(old>>32, label) {
 		return errLoadUnfinished
 	}
-	return r.loadFence(nonce, []byte("*"))
+	return r.loadFence(nonce, label)
 }
 
 // loadExpect fails unless the partition has the fence of a nonce, or for zero has none.

@@ -53,6 +53,26 @@ func TestAFenceAdmitsOnlyItsRestoreAndAnErasure(t *testing.T) {
 	expect("hs.erase {p}", "*1", false)
 }
 
+func TestOnlyAFenceWithTheSameLabelIsInherited(t *testing.T) {
+	for _, label := range []string{"", "added"} {
+		h := newHome(t)
+		step := func(nonce, step, data string) string {
+			reply, _ := h.step(&Program{Commands: [][][]byte{bytes.Split([]byte("hs.load,{p},"+nonce+",0,"+step+","+data), []byte(","))}})
+			return reply
+		}
+		refused := func(reply string) bool { return strings.HasPrefix(reply, "-"+LoadFencedCode) }
+		if !refused(step("3", LoadInherit, label)) || refused(step("3", LoadFence, label)) || !refused(step("5", LoadInherit, "other")) {
+			t.Errorf("with the label %q, a missing fence or another one is inherited", label)
+		}
+		if refused(step("5", LoadInherit, label)) || refused(step("7", LoadInherit, label)) || !refused(step("5", LoadExpect, "")) {
+			t.Errorf("with the label %q, the fence does not pass from one killed run to the next", label)
+		}
+		if step("9", LoadFence, "*"); !refused(step("11", LoadInherit, label)) {
+			t.Errorf("with the label %q, the fence of a replacement is inherited", label)
+		}
+	}
+}
+
 func TestAStepThatClearsIsBoundedInBytes(t *testing.T) {
 	h := newHome(t)
 	for i := range 400 {

@@ -37,12 +37,10 @@ const (
 	LoadUnfence = "unfence"
 	// LoadExpect fails unless the fence is the nonce's. With zero there must be none, and a LoadClear after it must leave no key.
 	LoadExpect = "expect"
-	// LoadInherit is LoadFence for all keys, but fails unless the fence is that of a whole restore which has been given up.
+	// LoadInherit is LoadFence, but fails unless there is a fence with the same data. Without any, that may be of a whole restore which has been given up.
 	LoadInherit = "inherit"
 	// LoadCounter fails if the partition has made or run a send since a Load had its Counter.
 	LoadCounter = "counter"
-	// LoadCounterIfAny is LoadCounter for another cluster's backup. A partition that has had no send in this one passes only if it has no key, or is fenced.
-	LoadCounterIfAny = "counter-if-any"
 )
 
 // The codes of its errors.
@@ -102,9 +100,9 @@ func load(r *Runner, args [][]byte) error {
 	case is(step, LoadExpect):
 		return r.loadExpect(nonce)
 	case is(step, LoadInherit):
-		return r.loadInherit(nonce)
-	case is(step, LoadCounter), is(step, LoadCounterIfAny):
-		return r.loadCounter(data, is(step, LoadCounter))
+		return r.loadInherit(nonce, data)
+	case is(step, LoadCounter):
+		return r.loadCounter(data)
 	case is(step, LoadUnfence):
 		r.report.Fence = 0
 		return r.ok()

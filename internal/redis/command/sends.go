@@ -332,11 +332,8 @@ func DigestOfSends(effects []byte) (digest uint64) {
 	return digest
 }
 
-// loadCounter believes a missing counter of another cluster's user only if they have no key either, as keys may have come without the sends behind them.
-// Those behind a fence are a restore's, which has passed this test.
-func (r *Runner) loadCounter(counter []byte, own bool) error {
-	stored, found := r.load(store.Members, r.ownKey(counterPrefix))
-	if compared := found || own; compared && !bytes.Equal(stored, counter) || !compared && r.report.Fence == 0 && len(r.partitionKeys(0)) > 0 {
+func (r *Runner) loadCounter(counter []byte) error {
+	if stored, _ := r.load(store.Members, r.ownKey(counterPrefix)); !bytes.Equal(stored, counter) {
 		return errLoadSends
 	}
 	return r.ok()

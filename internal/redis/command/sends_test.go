@@ -9,7 +9,6 @@ import (
 	"testing"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
-	"github.com/homestead-db/homestead/internal/lab/knownbug"
 	"github.com/homestead-db/homestead/internal/redis/event"
 	"github.com/homestead-db/homestead/internal/storage/store"
 )
@@ -98,25 +97,17 @@ func TestASendUnderWayRevivesNoErasedReceiver(t *testing.T) {
 	errors.check("xlen "+event.ErrorsKey, ":1")
 }
 
-func TestAUserWhoseSendsHaveArrivedMayBeNewToACluster(t *testing.T) {
+func TestALoadTellsSendsOnTheirWayAndPassesOnlyItsOwnCounter(t *testing.T) {
 	old, fresh := newHome(t), newHome(t)
 	old.expect(program(Atomic, "hs.send incr {q}; hs.send incr {q}"), "*2 …")
 	sending := Loadable(old.contents(), nil, 0).Sending
 	old.write(parcel(event.Settle, 0, old.outbox()))
 	l := Loadable(old.contents(), nil, 0)
-	passes := func(step string) bool { return fresh.words("HS.LOAD", "{p}", "0", "0", step, l.Counter) == "+OK\r\n" }
-	if !sending || l.Sending || passes(LoadCounter) || !passes(LoadCounterIfAny) {
-		t.Error("a send on its way is not told from one that has arrived, or a missing counter from another")
+	passes := func(h *home) bool { return h.words("HS.LOAD", "{p}", "0", "0", LoadCounter, l.Counter) == "+OK\r\n" }
+	if !sending || l.Sending || passes(fresh) || !passes(old) {
+		t.Error("a send on its way is not told from one that has arrived, or a missing counter from the same")
 	}
-	if fresh.check("set {p} imported", "+OK"); passes(LoadCounterIfAny) {
-		t.Error("a user passes whose keys have come without their sends")
-	}
-	fresh.step(program(Atomic, "hs.load {p} 3 0 fence *"))
-	if reply, _ := fresh.step(program(Atomic, "hs.load {p} 0 0 "+LoadCounterIfAny+" any; hs.load {p} 3 0 unfence -")); !strings.HasPrefix(reply, "*2") {
-		t.Errorf("a user whom a restore has left half written gives %q", reply)
-	}
-	fresh.check("del {p}", ":1")
-	if fresh.expect(program(Atomic, "hs.send incr {q}"), "*1 +OK"); passes(LoadCounterIfAny) {
+	if old.expect(program(Atomic, "hs.send incr {q}"), "*1 +OK"); passes(old) {
 		t.Error("a later send passes")
 	}
 }
@@ -127,19 +118,11 @@ func TestAnImportCountsAsASend(t *testing.T) {
 	backedUp := string(binary.AppendUvarint(nil, 7))
 	for range 2 {
 		h.words("HS.LOAD", "{p}", "0", "0", LoadPut, store.AppendPut(nil, CounterWrite(h.env.Partition, []byte(backedUp))))
-		if reply := h.words("HS.LOAD", "{p}", "0", "0", LoadCounterIfAny, backedUp); !strings.HasPrefix(reply, "-"+LoadSendsCode) {
+		if reply := h.words("HS.LOAD", "{p}", "0", "0", LoadCounter, backedUp); !strings.HasPrefix(reply, "-"+LoadSendsCode) {
 			t.Errorf("a backup from before the import gives %q", reply)
 		}
 		backedUp = string(Loadable(h.contents(), nil, 0).Counter)
 	}
-}
-
-func TestAUserWhoHasSentTheirLastKeyIsKnownAfterAnExport(t *testing.T) {
-	moved := newHome(t) // to which a file has brought nothing of theirs
-	knownbug.Expect(t, "restore-after-an-import-refunds-a-buyer", func(t testing.TB) {
-		moved.TB = t
-		moved.check("hs.load {p} 0 0 "+LoadCounterIfAny+" earlier", "-"+LoadSendsCode+" …")
-	})
 }
 
 func TestPurgesThatCrossFailNoSend(t *testing.T) {

@@ -18,3 +18,5 @@ That alone would have let an erased user come back. The copied tombstone had mad
 **The cost.** One more call for each such user. One who was erased in each cluster separately cannot be restored from the other's backup, whichever came first. And the cluster no longer learns of the erasure by chance, so [a backup that ended before it](old-backup-revives-an-erased-user.md) can still be restored there, unless the erasure is repeated.
 
 **Test.** `TestAnotherClustersErasureNeitherCountsHereNorOutdatesOurs`.
+
+**Since then,** [another cluster's backup only adds users](../../decisions/another-clusters-backup-only-adds.md). That has replaced the exception for an erasure that the backup lists.

@@ -24,3 +24,5 @@ Another model found both, too late for a safe fix.
 
 - **A catch-up voids a user's `ONCE` replies.** This fix caused that. Where the target already has one of the user's erasures, it has its marker too, and moving the ids pulls their deadlines back under it. A repeat then gets `ERASED` in place of its reply, and does not run again. By reading, the catch-up must come within about an hour of that erasure. Raising a moved id's deadline as it is loaded should cure it, but that code serves every restore and import. We kept the fix, as without it the user was silently left out. `restore/catch_up_voids_a_live_once_reply.py` is expected to fail.
 - **Two clusters can give their own erasures the same date.** After an erasure on clocks that were all fast, each dates its next one a millisecond later. A catch-up takes the two for one, and brings the user back. A random step would make that unlikely. `restore/equal_erasure_dates_revive_a_user.py` is expected to fail.
+
+**Since then,** [another cluster's backup only adds users](../../decisions/another-clusters-backup-only-adds.md). That has replaced this fix, and has ended both bugs.

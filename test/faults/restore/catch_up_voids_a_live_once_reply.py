@@ -1,5 +1,6 @@
 """Ann is erased, and comes back. A whole restore copies the cluster. In the original she is erased again, comes back, and orders with a ONCE id.
-`restore --other-cluster --replace` then catches the copy up. A repeat of her id must get its first reply there, as it does in the original.
+The operator deletes her key in the copy, and catches it up with `restore --other-cluster`. That must be refused, or else a repeat of her id
+must get its first reply there, as it does in the original.
 --control leaves the first erasure out."""
 from lib.backups import *
 
@@ -15,7 +16,11 @@ with real(regions=("west", "east"), shards=1) as old, real(regions=("west", "eas
     ask(old, "west-1", "HS.ERASE", "{ann}")
     time.sleep(2)
     first = ask(old, "west-1", *order)
-    back_up(), restore("--other-cluster", "--break-sends", "--match", "*", "--replace")
+    back_up(), ask(new, "west-1", "DEL", "name:{ann}")
+    print(said(done := tool(new, "restore", "--from", url, "--addr", new.addr("west-1"), "--other-cluster", "--break-sends", "--match", "*")))
+    if done.returncode and not control:
+        need("have an erasure" in done.stderr and not ask(new, "west-1", "EXISTS", "orders:{ann}"), "it failed, but did not leave her alone")
+        sys.exit()
     there, here = old.conn("west-1")(*order), new.conn("west-1")(*order)
     print("first:", first[1:], "repeated in the original:", there[1:], "in the copy:", here if isinstance(here, Error) else here[1:])
     need(there[1:] == first[1:] and ask(new, "west-1", "LRANGE", "orders:{ann}", 0, -1) == ["tulips"], "the trial is void")

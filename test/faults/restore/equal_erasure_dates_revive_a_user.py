@@ -25,5 +25,6 @@ with real(shards=1) as old, real(regions=("west", "east"), shards=1, port=14500)
         back_up()
     time.sleep(2)
     print("erased in the copy:", ask(new, "west-1", "HS.ERASE", "{west/ann}"))
-    print(said(restore("--other-cluster", "--break-sends", "--match", "*", "--replace")))
+    for more in [], ["--replace", "--at", "latest"]:
+        print(said(restore("--other-cluster", "--break-sends", "--match", "*", *more)))
     need((got := ask(new, "west-1", "GET", "address:{west/ann}")) is None, f"erased here after the moment, but she is back: {got}")

@@ -1,4 +1,4 @@
-"""backups.md: "To give a restore up and serve what it has written, send HS.FENCE OFF". The tool then advises to "add the missing users with --match '*' --other-cluster".
+"""backups.md: "To give a restore up and serve what it has written, send HS.FENCE OFF". The tool then advises to "add the missing users with --match '*' --other-cluster --break-sends".
 
 One of two shards is restored, and the operator does both. The cluster has every key, and status is healthy. An export of it must then succeed,
 and so must a whole restore of its own backup. With --control the operator also deletes homestead:restore, which nothing tells them to."""
@@ -11,7 +11,7 @@ with tempfile.TemporaryDirectory() as folder:
     with real(shards=2, regions=("west", "east")) as c:
         words = "restore", "--from", f"file://{folder}/a"
         need(c.run("west-1", *words, "--shards", "0")[0] == 0 and ask(c, "west-1", "HS.FENCE", "OFF") == "OK", "the trial is void")
-        c.run("west-1", *words, "--match", "*", "--other-cluster")
+        c.run("west-1", *words, "--match", "*", "--other-cluster", "--break-sends")
         if control:
             ask(c, "west-1", "DEL", "homestead:restore")
         need(c.healthy("west-1") and ask(c, "west-1", "EXISTS", *("cart:{u%d}" % i for i in range(100))) == 100, "the trial is void: keys are missing")

@@ -1,4 +1,4 @@
-"""backups.md: after HS.FENCE OFF, "`restore --match '*' --other-cluster` then adds the users who are missing or half written". Only one "who has made or received a send since that moment is skipped".
+"""backups.md: after HS.FENCE OFF, "`restore --match '*' --other-cluster --break-sends` then adds the users who are missing or half written".
 
 Buyers pay sellers with HS.SEND, all sends arrive, and only then is the backup made. A whole restore is given up half way, and the documented command must add the missing users.
 With --control the payments use no sends."""
@@ -19,6 +19,6 @@ with tempfile.TemporaryDirectory() as folder:
         restore = lambda *more: print(said(tool(c, "restore", "--from", url, "--addr", c.addr("west-1"), *more)))
         restore("--shards", "0")
         ask(c, "west-1", "HS.FENCE", "OFF")
-        print((done := tool(c, "restore", "--from", url, "--addr", c.addr("west-1"), "--match", "*", "--other-cluster")).stdout, done.stderr)
+        print((done := tool(c, "restore", "--from", url, "--addr", c.addr("west-1"), "--match", "*", "--other-cluster", "--break-sends")).stdout, done.stderr)
         print(f"{read(c).count(None)} of 220 users are missing; the total is {total(c)} of 20000")
         sys.exit(total(c) != 20_000)

@@ -17,7 +17,7 @@ with tempfile.TemporaryDirectory() as folder:
         second = c.run("west-1", "backup", "create", "--no-encrypt", "--to", url := folder_bucket(f"{folder}/second"))[0] == 0
     if second:
         with real(shards=2, regions=("west", "east")) as c:
-            done = tool(c, "restore", "--from", url, "--addr", c.addr("west-1"), "--match", "*", "--other-cluster")
+            done = tool(c, "restore", "--from", url, "--addr", c.addr("west-1"), "--match", "*", "--other-cluster", "--break-sends")
             print("restore --match '*':", said(done), "; it has made the key homestead:restore:", ask(c, "west-1", "EXISTS", "homestead:restore"))
             wrong |= done.returncode == 0 and ask(c, "west-1", "EXISTS", *("order:{%s}" % u for u in range(200))) != 200
     sys.exit(wrong)

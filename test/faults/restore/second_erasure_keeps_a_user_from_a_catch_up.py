@@ -1,8 +1,7 @@
 """Ann was once erased, and came back. A whole restore copies the cluster to a new one, which nobody uses yet. In the old cluster she is erased
-again, comes back, and orders. The new cluster is then caught up by `restore --other-cluster --match '*' --replace` from the updated backup.
-It has never erased anyone by itself, and she has not been erased since the moment, so she must be restored.
---control leaves the first erasure out.  --folders takes the cluster back with `restore-folders` instead, and catches up from its own backup.
-That backup began after the second erasure, so nothing tells whose the first was. The restore must then name her and fail, and an export must have her."""
+again, comes back, and orders. The operator deletes her key in the new cluster, and adds users with `restore --other-cluster --match '*'` from the updated backup.
+She has not been erased since the moment, but the two clusters' erasures cannot be compared. The restore must name her and fail, and an export must have her.
+--control leaves the first erasure out, and she must be restored.  --folders takes the cluster back with `restore-folders` instead, and uses its own backup."""
 from lib.backups import *
 
 folders = "--folders" in sys.argv
@@ -34,12 +33,13 @@ with real(regions=("west", "east"), shards=1) as old, contextlib.ExitStack() as 
         need((done := c.restore_folders(f"{c.dir}/copy", *c.names()))[0] == 0, "the trial is void: " + done[1])
         c.start(*c.names())
         need(c.healthy("west-1", 60), "the trial is void: not healthy")
-    done = tool(c, "restore", "--from", url, "--addr", c.addr("west-1"), "--other-cluster", "--break-sends", "--match", "*", "--replace")
+    ask(c, "west-1", "DEL", "name:{ann}", "address:{ann}"), ask(c, "west-1", "DEL", "order:{bob}")
+    done = tool(c, "restore", "--from", url, "--addr", c.addr("west-1"), "--other-cluster", "--break-sends", "--match", "*")
     print("exit", done.returncode, done.stdout)
     print("Bob's order, Ann's order, her erased address:", got := ask(c, "west-1", "MGET", "order:{bob}", "order:{ann}", "address:{ann}"))
     need(got[0] == "roses", "the trial is void")
     need("erased since" not in done.stdout, "nobody has been erased since")
-    if folders and not control:
+    if not control:
         need(done.returncode != 0 and '"ann", as they have an erasure' in done.stderr, "the restore did not refuse Ann: " + said(done))
         need("tulips" in tool(c, "export", "--from", url, "--partition", "ann").stdout, "an export lacks her order")
     else:

@@ -24,6 +24,6 @@ with tempfile.TemporaryDirectory() as folder, real(shards=1, regions=("west", "e
     pay(30)
     move("--replace")
     print("After the move, Ann and Bob have", money(new))
-    print(said(restore("--replace")))
+    print(said(restore("--replace", "--at", "latest")))
     print("After the restore, they have", found := money(new))
     sys.exit(sum(found) != 100)
