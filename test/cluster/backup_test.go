@@ -201,18 +201,21 @@ func TestScheduledBackupsOutliveARegionAndRestoreIntoAnotherShape(t *testing.T) 
 	t.Logf("the backup ends %v before the cluster did", died.Sub(latest))
 
 	shape := &workload.Workload{Regions: []string{usWest, "asia"}, RTTMillis: [][]float64{{0, 10}, {10, 0}}}
-	w = open(t, devtest.Start(t, dev.Options{Shards: 5, Workload: shape}).ManifestPath())
-	restore := []string{"restore", "--from", url, "--key-file", keyFile, "--addr", w.addrIn("asia")}
+	var restore []string
+	startTarget := func() {
+		w = open(t, devtest.Start(t, dev.Options{Shards: 5, Workload: shape}).ManifestPath())
+		restore = []string{"restore", "--from", url, "--key-file", keyFile, "--addr", w.addrIn("asia")}
+	}
 	for _, moment := range moments {
+		startTarget()
 		w.expectTool(true, "Restored", append(restore, "--at", moment.Format(time.RFC3339Nano))...)
 		w.expectTool(false, "only fills an empty one", restore...)
 		for _, s := range shoppers {
 			s.expectAsOf(w, usWest, moment)
-			for _, key := range w.surely("asia", "HS.DO", s.tag, "READ", "strong", "RUN", 5, "HS.SCAN", s.tag, 0, "COUNT", 1000).([]any)[1].([]any)[0].([]any)[1].([]any) {
-				w.surely("asia", "DEL", key)
-			}
 		}
+		w.fault("kill", w.cluster.Regions...)
 	}
+	startTarget()
 	w.expectTool(true, "2 other shards of the backup remain", append(restore, "--shards", "1")...)
 	w.expectTool(false, "another backup or moment", append(restore, "--at", moments[0].Format(time.RFC3339Nano))...)
 	plan := w.surely("asia", "HGET", "homestead:restore", "plan")

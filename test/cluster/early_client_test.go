@@ -84,6 +84,10 @@ func TestAWholeRestoreKeepsClientsAway(t *testing.T) {
 	w.surely(usWest, "DEL", key, key+"0", key+"1", key+"2")
 	w.surely(usWest, "DEL", halfWritten)
 	w.awaitText("0", func() string { return fmt.Sprint(w.do(usWest, "DBSIZE").Val()) })
+	w.expectTool(false, "has been in use", restore...)
+
+	w = open(t, devtest.Start(t, dev.Options{Shards: 2, Workload: twoNearRegions()}).ManifestPath())
+	restore = []string{"restore", "--from", url, "--addr", w.addrIn(usWest)}
 	w.expectTool(true, "not finished", append(restore, "--shards", "0")...)
 	w.surely(usWest, "HS.LOAD", halfWritten, 1, 0, "fence", "")
 	w.surely(usWest, "HS.FENCE", "OFF")

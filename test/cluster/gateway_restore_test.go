@@ -32,26 +32,31 @@ func (w world) restoreThroughOneDoor(a *archive.Archive) error {
 }
 
 func TestBehindAGatewayOnlyAClusterThatWasUsedIsRefused(t *testing.T) {
-	url := buckettest.Folder(t)
-	old := startWith(t, dev.Options{Shards: 1, Workload: twoNearRegions()})
-	old.surely(usWest, "HS.DO", "{ann}", "ONCE", "order", "RUN", 3, "DECRBY", "{ann}", 5, 4, "HS.SEND", "INCRBY", "{bob}", 5)
-	old.awaitText("[5]", func() string { return old.strongly(usWest, "{bob}", []any{"GET", "{bob}"}) })
+	url, options := buckettest.Folder(t), dev.Options{Shards: 2, Workload: twoNearRegions()}
+	old := startWith(t, options)
+	old.surely(usWest, "SET", "{bob}", 5)
 	old.expectTool(true, "has every write", "backup", "create", "--no-encrypt", "--to", url, "--addr", old.addrIn(usWest))
-	old.surely(usWest, "DEL", "{ann}", "{bob}")
-	old.awaitText("0", func() string { return fmt.Sprint(old.do(usWest, "DBSIZE").Val()) })
 	b, err := bucket.Open(url)
 	old.must(err)
 	a, err := archive.Open(t.Context(), b, nil)
 	old.must(err)
-	for _, founding := range []string{a.Founding, "one from before restore-folders"} {
-		a.Founding = founding
-		if err := old.restoreThroughOneDoor(a); err == nil || !strings.Contains(err.Error(), "where it reaches the nodes") {
-			t.Errorf("with the founding %q, a restore into the emptied cluster gives %v", founding, err)
+	expectRefusal := func(w world, why string) {
+		w.surely(usWest, "DEL", "{bob}")
+		w.awaitText("0", func() string { return fmt.Sprint(w.do(usWest, "DBSIZE").Val()) })
+		if err := w.restoreThroughOneDoor(a); err == nil || !strings.Contains(err.Error(), "has been in use") {
+			t.Fatalf("a restore into an emptied cluster that %s gives %v", why, err)
 		}
 	}
+	expectRefusal(old, "is the backup's own") // where its tombstones would hide users from other backups
 
-	w := open(t, devtest.Start(t, dev.Options{Shards: 1, Workload: twoNearRegions()}).ManifestPath())
+	a.Founding = "one from before restore-folders"
+	old.surely(usWest, "HS.DO", "{bob}", "ONCE", "order", "RUN", 2, "INCR", "{bob}")
+	expectRefusal(old, "remembers an id")
+
+	w := open(t, devtest.Start(t, options).ManifestPath())
 	a.Cluster = w.cluster.ID // as if it had been founded again with the same files
+	w.surely(usWest, "HS.DO", "{eve}", "ONCE", "erasure", "RUN", 2, "HS.ERASE", "{eve}")
 	w.must(w.restoreThroughOneDoor(a))
 	w.expectAll(usWest, "strong", 5, "{bob}")
+	expectRefusal(w, "has had a restore")
 }

@@ -27,6 +27,8 @@ const (
 	// largeWriteTime is how long one large write is tried. A slow link never takes it, but does take its pieces.
 	largeWriteTime = 10 * time.Second
 	piecesAtOnce   = 8
+	// onceIDPrefix begins those of a restore's own writes.
+	onceIDPrefix = "restore "
 )
 
 var (

@@ -94,7 +94,7 @@ func (j *job) liftFence(ctx context.Context, p plan) error {
 	})
 }
 
-// liftNeedlessFence is for a run that no repeat would get further than. Unless some run is writing or has written, that leaves the cluster as it was.
+// liftNeedlessFence is for a run that has found clients' keys. It lets those clients back, unless some run is writing or has written.
 func (j *job) liftNeedlessFence(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), signOutTime)
 	defer cancel()

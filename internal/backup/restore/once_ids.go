@@ -143,7 +143,7 @@ func idsOf(p *archive.Partition, nowMillis int64) *user {
 // movedIDs picks a user's ONCE ids for another cluster. A marker would erase the replies that the user already has there.
 func movedIDs(writes []store.Write, name []byte, nowMillis int64) (ids []store.Write) {
 	for _, w := range writes {
-		if isOnceID(w) {
+		if w.Space == store.Outcomes && !outcomes.IsMarker(w.Key) {
 			ids = append(ids, command.MoveOutcome(w, name, nowMillis))
 		}
 	}

@@ -142,6 +142,30 @@ func (j *job) readNoteOrRefuse(ctx context.Context) (map[string]string, error) {
 	return nil, fmt.Errorf("the cluster has %d keys, and %w", keys, errNotEmpty)
 }
 
+var errUsed = errors.New("the cluster has been in use, and a whole restore only fills a new one, as what outlasts deleted keys would spoil it; " +
+	"begin with a new cluster, or restore its users with --match '*'")
+
+// refuseUsed comes before the fence is first raised, since a cluster takes only one whole restore. So does the refusal of a moment that the backup lacks.
+func (j *job) refuseUsed(ctx context.Context, a *archive.Archive) error {
+	f, err := j.readFence(ctx)
+	if err != nil || f.is(event.Raised) {
+		return err
+	} else if note, err := j.readNoteOrRefuse(ctx); err != nil || written(note) {
+		return err
+	} else if !j.foreign || f.is(event.Lifted) {
+		return errUsed
+	} else if err := j.open(ctx, a); errors.Is(err, archive.ErrDamaged) || errors.Is(err, archive.ErrBrokenSends) || errors.As(err, new(archive.Lack)) {
+		return err // A bucket that fails is asked again behind the fence, which then stays for the next run.
+	}
+	shards, err := do(ctx, j.near, "HS.FENCE", "LEFTOVERS").Int()
+	if err != nil {
+		return fmt.Errorf("asking whether the cluster is new, which nodes and gateways of v0.8.0 cannot tell: %w", err)
+	} else if now, err := j.readFence(ctx); err != nil || shards == 0 || now.is(event.Raised) { // by another machine, whose writes those may be
+		return err
+	}
+	return errUsed
+}
+
 // agree returns the plan of the restore that is under way, if it is this one, or else makes one for an empty cluster.
 func (j *job) agree(ctx context.Context, a *archive.Archive, note map[string]string) (p plan, _ error) {
 	if note[planField] == "" {
@@ -169,16 +193,16 @@ func (j *job) agree(ctx context.Context, a *archive.Archive, note map[string]str
 
 func (j *job) restoreWhole(ctx context.Context, a *archive.Archive) error {
 	err := j.fillAll(ctx, a)
-	if errors.Is(err, errNotEmpty) || errors.Is(err, archive.ErrDamaged) || errors.Is(err, archive.ErrBrokenSends) || errors.As(err, new(archive.Lack)) {
+	if errors.Is(err, errNotEmpty) {
 		return errors.Join(err, j.liftNeedlessFence(ctx))
 	} else if err != nil && j.raised && !j.resumable {
-		return fmt.Errorf("%w; the cluster refuses clients until the same command has finished", err)
+		return fmt.Errorf("%w; the cluster refuses clients until a whole restore has finished, or HS.FENCE OFF gives that up", err)
 	}
 	return err
 }
 
 func (j *job) fillAll(ctx context.Context, a *archive.Archive) error {
-	if err := j.refuseEmptied(ctx, a); err != nil {
+	if err := j.refuseUsed(ctx, a); err != nil {
 		return err
 	}
 	note, err := j.raiseFence(ctx, a.AllShards())

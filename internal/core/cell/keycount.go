@@ -16,25 +16,35 @@ func (c *Cell) Keys() *keycount.Counter { return c.store().Keys() }
 // appendKeyCount answers a request for the number of keys, and has them counted if that is unknown.
 // Any goroutine may call it.
 func (c *Cell) appendKeyCount(reply []byte, q command.CountRequest, now time.Duration) ([]byte, error) {
-	count, known, err := c.Keys().Since(now - q.Waited)
+	count, known, err := c.counterFor(q).Since(now - q.Waited)
 	switch {
 	case known:
 		return resp.AppendInt(resp.AppendInt(resp.AppendArray(reply, 2), count.Keys), count.Expiring), nil
 	case errors.Is(err, store.ErrDamaged) && c.store().Damage() != nil:
 		return nil, err
 	case !q.InPassing || !errors.Is(err, keycount.ErrTooMany):
-		c.env.Post(func() { c.recountKeys(q.InPassing) })
+		c.env.Post(func() { c.recount(q) })
 	}
 	return resp.AppendArray(reply, 0), nil
 }
 
-func (c *Cell) recountKeys(inPassing bool) {
-	if c.leader == nil || !c.Keys().Begin(c.env.Now()) {
-		return
+func (c *Cell) counterFor(q command.CountRequest) *keycount.Counter {
+	if q.Leftovers {
+		return &c.leftovers
 	}
-	counter, snapshot := c.Keys(), c.store().Snapshot()
+	return c.Keys()
+}
+
+func (c *Cell) recount(q command.CountRequest) {
+	counter := c.counterFor(q)
+	if c.leader == nil || !counter.Begin(c.env.Now()) {
+		return
+	} else if q.Leftovers {
+		counter.Lose() // as entries do not say what they leave
+	}
+	snapshot := c.store().Snapshot()
 	c.env.Background(func() {
 		defer snapshot.Close()
-		counter.End(command.CountKeys(snapshot, inPassing))
+		counter.End(q.Count(snapshot))
 	}, func() {})
 }

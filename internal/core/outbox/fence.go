@@ -17,7 +17,7 @@ import (
 
 // This file has what the catalogs and events say of restores' fences.
 
-const errFenceUsage Refusal = "ERR HS.FENCE takes nothing, ON version, or OFF [version]"
+const errFenceUsage Refusal = "ERR HS.FENCE takes nothing, ON version, OFF [version], or LEFTOVERS"
 
 // Fence carries out HS.FENCE, as Run does HS.FEED. Without words, it replies with the fence's state and version.
 func (a Admin) Fence(words [][]byte) (reply []byte, _ error) {

@@ -17,27 +17,47 @@ type CountRequest struct {
 	Waited time.Duration
 	// InPassing says that the client did not ask for the count in particular, so it is not worth much work.
 	InPassing bool
+	// Leftovers asks for 1 in place of the keys if the shard has any of those, and else for 0. See HasLeftovers.
+	Leftovers bool
 }
 
 // The second word is no cursor, so a release that takes every survey for a SCAN refuses this one.
 const countName, countAll, countFew = "dbsize", "all", "few"
 
+// leftoversName stands in place of countName, so that v0.8.0 refuses the request.
+const leftoversName = "leftovers"
+
 // Command returns the request's words.
 func (q CountRequest) Command() [][]byte {
-	effort := countAll
+	name, effort := countName, countAll
+	if q.Leftovers {
+		name = leftoversName
+	}
 	if q.InPassing {
 		effort = countFew
 	}
-	return [][]byte{[]byte(countName), []byte(effort), strconv.AppendInt(nil, int64(q.Waited), 10)}
+	return [][]byte{[]byte(name), []byte(effort), strconv.AppendInt(nil, int64(q.Waited), 10)}
 }
 
 // CountRequest reports whether a survey is one of those.
 func (p *Program) CountRequest() (q CountRequest, ok bool) {
-	if len(p.Commands) != 1 || len(p.Commands[0]) != 3 || !is(p.Commands[0][0], countName) {
+	if len(p.Commands) != 1 || len(p.Commands[0]) != 3 || !is(p.Commands[0][0], countName) && !is(p.Commands[0][0], leftoversName) {
 		return q, false
 	}
 	waited, ok := parseInt(p.Commands[0][2])
-	return CountRequest{time.Duration(waited), is(p.Commands[0][1], countFew)}, ok
+	return CountRequest{time.Duration(waited), is(p.Commands[0][1], countFew), is(p.Commands[0][0], leftoversName)}, ok
+}
+
+// Count answers the request from a snapshot.
+func (q CountRequest) Count(sn *store.Snapshot) (c keycount.Count, _ error) {
+	if !q.Leftovers {
+		return CountKeys(sn, q.InPassing)
+	}
+	left, err := HasLeftovers(sn)
+	if left {
+		c.Keys = 1
+	}
+	return c, err
 }
 
 // keysInPassing take about a twentieth of a second to count.

@@ -61,7 +61,7 @@ var table = []struct {
 		{"hs.version", 2, ReadOnly | NotPlain, oneKey, version, "key", "Returns a text that changes with every write of the key, for \"homestead import\"."},
 		{"hs.erase", 2, Write | Frees, oneKey, erase, "key", "Deletes the key's partition and its ONCE replies, and has their bytes purged from every disk."},
 		{"hs.load", -6, Write | Admin, oneKey, load, "key nonce erased-at step data [deadline]", "Writes a partition from a backup, for \"homestead restore\"."},
-		{"hs.fence", -1, Connection | Admin, noKeys, nil, "[ON version | OFF [version]]", "Shows or sets the fence by which \"homestead restore\" keeps clients from a cluster that it is filling."},
+		{"hs.fence", -1, Connection | Admin, noKeys, nil, "[ON version | OFF [version] | LEFTOVERS]", "Shows or sets the fence by which \"homestead restore\" keeps clients from a cluster that it is filling, or counts the shards that are not new."},
 		{"hs.admin", -2, Connection | Admin, noKeys, nil, "subcommand [arg ...]", "Carries an operator's request."},
 	}},
 	{"string", []row{

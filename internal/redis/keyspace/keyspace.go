@@ -52,8 +52,15 @@ type Counter struct {
 // Count blocks until it has asked some shards, for a request that has used some of its time.
 func (c *Counter) Count(stream call.Stream, shards []topology.Shard, queued time.Duration) Count {
 	k := &survey{began: time.Now(), queued: queued, stream: stream}
-	c.askShards(k, shards, false)
+	c.askShards(k, shards, command.CountRequest{})
 	return k.sum(shards)
+}
+
+// Leftovers is Count for the shards that have any: see command.HasLeftovers.
+func (c *Counter) Leftovers(stream call.Stream) Count {
+	k := &survey{began: time.Now(), stream: stream}
+	c.askShards(k, c.Shards(), command.CountRequest{Leftovers: true})
+	return k.sum(c.Shards())
 }
 
 // Shards returns all that there are.
@@ -73,7 +80,7 @@ func (c *Counter) InPassing(shards []topology.Shard, block func(wait func())) Co
 		c.last = k
 		go func() {
 			defer close(k.done)
-			c.askShards(k, c.Shards(), true)
+			c.askShards(k, c.Shards(), command.CountRequest{InPassing: true})
 		}()
 	}
 	k := c.last
@@ -110,15 +117,16 @@ func (k *survey) sum(shards []topology.Shard) (total Count) {
 }
 
 // askShards fills k, and waits for those that are counting for as long as a request may take.
-func (c *Counter) askShards(k *survey, shards []topology.Shard, inPassing bool) {
+func (c *Counter) askShards(k *survey, shards []topology.Shard, asked command.CountRequest) {
 	patience := call.Timeout - 20*countingPause - k.queued
-	if inPassing {
+	if asked.InPassing {
 		patience = passingWait - 2*countingPause
 	}
 	k.shards = make(map[topology.Shard]Count, len(shards))
 	for {
 		calls, waited := make([]*call.Call, len(shards)), time.Since(k.began)
-		request := command.CountRequest{Waited: waited, InPassing: inPassing}.Command()
+		asked.Waited = waited
+		request := asked.Command()
 		for i, shard := range shards {
 			q := &call.Call{Request: call.Request{Stream: k.stream}, Waited: k.queued + waited}
 			calls[i], q.Kind, q.Slot, q.Program.Commands = q, call.Survey, c.Cluster.SlotsOf(shard).First, [][][]byte{request}

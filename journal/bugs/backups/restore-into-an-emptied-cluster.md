@@ -11,3 +11,5 @@
 **The cost.** A few seconds in those two cases, and one more reading of the backup if the cluster remembers anything. If no node can be reached directly, the backup's own cluster is refused, and another is [asked only about sends](../replication/new-cluster-is-called-used.md).
 
 **Tests.** `TestRestoringOneUserKeepsTheTotalOfTheirSends` and `restore/whole_restore_into_an_emptied_cluster_drops_sends.py`.
+
+**Since then,** [a plain refusal](whole-restore-into-a-used-cluster.md) has replaced this fix.

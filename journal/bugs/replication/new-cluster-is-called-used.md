@@ -11,3 +11,5 @@
 **Cost.** In those cases the backup is read once more. `ONCE` ids cannot be listed through a gateway, so such a cluster keeps those that it has, as it does when chosen users are restored.
 
 **Tests.** `TestBehindAGatewayOnlyAClusterThatWasUsedIsRefused`, and `restore/new_cluster_behind_a_gateway_is_called_used.py`.
+
+**Since then,** [a survey that gateways answer](../backups/whole-restore-into-a-used-cluster.md) has replaced this fix.

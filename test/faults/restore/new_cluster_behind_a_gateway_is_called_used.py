@@ -1,4 +1,4 @@
-"""backups.md: only "a cluster whose keys were only deleted is refused", and only if it "remembers sends or ONCE ids that differ from the moment's".
+"""backups.md: a whole restore refuses only a cluster that has been in use.
 
 A cluster loses all its disks, and the operator runs `found`. failures.md: "You have a new, empty cluster, into which you can restore a backup". Their machine reaches only a gateway,
 as through a Kubernetes Service. The restore must fill it. With --control it can reach the nodes too."""
