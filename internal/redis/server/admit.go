@@ -94,7 +94,7 @@ func (c *conn) awaitSeat(window *admission.Window, a admission.Applicant, full a
 	defer timer.Stop()
 	for a.Waiter = w; mayWait(); c.readAhead() {
 		c.flush()
-		quiet := c.queue.calls == 0 && c.inBulk(a.Bytes)
+		quiet := c.output.Places() == 0 && c.inBulk(a.Bytes)
 		a.Again = quiet && c.now-began >= quietTime && window.AnsweredAt() > began
 		if c.resend() && (a.Again || !w.listed.Swap(true)) {
 			a.Bulk = c.yieldsSeats()
@@ -126,7 +126,7 @@ func (c *conn) awaitSeat(window *admission.Window, a admission.Applicant, full a
 // inBulk reports whether a request of some size is one of many, whose sender would rather wait
 // than be refused. A large one may only seem so.
 func (c *conn) inBulk(bytes int) bool {
-	alone := bytes >= readBytes/2 && c.queue.calls == 0 && c.backlog.bytes == 0
+	alone := bytes >= readBytes/2 && c.output.Places() == 0 && c.backlog.bytes == 0
 	return !alone && c.backlog.bulk(c.now)
 }
 
@@ -135,7 +135,7 @@ func (c *conn) inBulk(bytes int) bool {
 func (c *conn) yieldsSeats() bool {
 	const liveTime = 2 * time.Second
 	b := &c.backlog
-	if b.shedding(c.now) || !b.deep && c.queue.calls > 0 && (c.now < b.liveUntil || b.newestAt-b.freshAt > floodTime) {
+	if b.shedding(c.now) || !b.deep && c.output.Places() > 0 && (c.now < b.liveUntil || b.newestAt-b.freshAt > floodTime) {
 		b.liveUntil = c.now + liveTime
 	}
 	return b.seatedInBulk(c.now) && (b.stream || b.waits || c.now >= b.liveUntil)

@@ -8,6 +8,7 @@ import (
 	"github.com/homestead-db/homestead/internal/base/budget"
 	"github.com/homestead-db/homestead/internal/base/timing"
 	"github.com/homestead-db/homestead/internal/core/call"
+	"github.com/homestead-db/homestead/internal/redis/outbound"
 	"github.com/homestead-db/homestead/internal/sys/poll"
 )
 
@@ -81,7 +82,8 @@ func TestLiveTrafficIsNoBatchAfterAStall(t *testing.T) {
 	const step = 10 * time.Millisecond
 	for _, live := range []bool{true, false} {
 		c := &conn{now: time.Hour}
-		c.backlog.freshAt, c.backlog.arrived, c.queue.calls = c.now, c.now+time.Second, 1
+		c.backlog.freshAt, c.backlog.arrived = c.now, c.now+time.Second
+		c.output.Reserve(nil, new(outbound.Place[pending]), 0)
 		for end := c.now + time.Second; live && c.now < end; c.now += step {
 			c.backlog.count(100, c.now)
 			c.yieldsSeats()

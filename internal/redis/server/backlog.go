@@ -90,7 +90,7 @@ func (c *conn) receive(buf []byte) (n int, err error) {
 	if b.bytes == 0 {
 		b.overflowed = false
 		if n, err = c.read(buf); n > 0 {
-			if c.queue.calls == 0 && !b.deep {
+			if c.output.Places() == 0 && !b.deep {
 				b.busyBytes, b.freshAt, b.ragged = 0, c.now, 0
 				c.resender.answered.Store(false)
 			}

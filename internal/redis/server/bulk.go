@@ -59,8 +59,8 @@ func (c *conn) resend() (open bool) {
 	if !r.setback.Load() {
 		return true
 	}
-	wanted := c.backlog.bulk(c.now) && !c.output.aborted.Load() && (!c.stopped.Load() || c.server.stopping.Err() == nil) && c.hindrance() == nil
-	if r.crowded = wanted && c.outputFull(); r.crowded || wanted && !c.queue.allEnded() {
+	wanted := c.backlog.bulk(c.now) && !c.output.Aborted() && (!c.stopped.Load() || c.server.stopping.Err() == nil) && c.hindrance() == nil
+	if r.crowded = wanted && c.outputFull(); r.crowded || wanted && !c.allEnded() {
 		return false
 	}
 	r.setback.Store(false)
@@ -68,7 +68,7 @@ func (c *conn) resend() (open bool) {
 		return true
 	}
 	room := c.roomForReplies()
-	for i, p := range slices.DeleteFunc(c.queue.repeatable(), func(p *pending) bool { return !c.mayRepeat(p) }) {
+	for i, p := range slices.DeleteFunc(c.repeatable(), func(p *pending) bool { return !c.mayRepeat(p) }) {
 		if p.returnsData {
 			room -= int(c.forecast.bytes.Load())
 		}
@@ -86,12 +86,12 @@ func (c *conn) resend() (open bool) {
 // Each round asks for itself, as the input may all have been read long ago.
 func (c *conn) deserted() bool { return c.socket.Failed() || c.socket.Unheard() >= pauseTime }
 
-func (c *conn) outputFull() bool { return c.output.waiting() >= c.server.limits.pipelineBytes }
+func (c *conn) outputFull() bool { return c.output.Waiting() >= c.server.limits.pipelineBytes }
 
 // roomForReplies returns what is left of the connection's share. All its calls must have ended.
 func (c *conn) roomForReplies() int {
-	room := c.server.limits.pipelineBytes - c.output.waiting()
-	for p := c.queue.head; p != nil; p = p.next {
+	room := c.server.limits.pipelineBytes - c.output.Waiting()
+	for p := c.output.First(); p != nil; p = p.place.Next() {
 		room -= len(p.Reply)
 	}
 	return room
@@ -111,11 +111,11 @@ func (c *conn) submitAgain(p *pending) {
 }
 
 // allEnded has the connection woken if it is not so.
-func (q *queue) allEnded() bool {
-	if q.tail != nil && !q.tail.hasEnded() { // which is likely to be the last
+func (c *conn) allEnded() bool {
+	if last := c.output.Last(); last != nil && !last.hasEnded() { // which is likely to be the last
 		return false
 	}
-	for p := q.head; p != nil; p = p.next {
+	for p := c.output.First(); p != nil; p = p.place.Next() {
 		if !p.hasEnded() {
 			return false
 		}
@@ -125,8 +125,8 @@ func (q *queue) allEnded() bool {
 
 // repeatable returns the calls that were refused for overload, and that no later call of their
 // partition has overtaken. All must have ended.
-func (q *queue) repeatable() (calls []*pending) {
-	for p := q.head; p != nil; p = p.next {
+func (c *conn) repeatable() (calls []*pending) {
+	for p := c.output.First(); p != nil; p = p.place.Next() {
 		calls = append(calls, p)
 	}
 	overtaken := map[string]bool{}

@@ -195,5 +195,5 @@ func (c *conn) describe() string {
 	id := c.identity.Load()
 	return fmt.Sprintf("id=%d addr=%s laddr=%s name=%s age=%d flags=N db=0 omem=%d user=%s resp=%d lib-name=%s lib-ver=%s tot-cmds=%d\n",
 		c.id, c.socket.RemoteAddr(), c.socket.LocalAddr(), id.Name, int(time.Since(c.opened).Seconds()),
-		c.output.held.Load(), id.user, id.protocol(), id.Library, id.Version, c.requests.Load())
+		c.output.Held(), id.user, id.protocol(), id.Library, id.Version, c.requests.Load())
 }

@@ -13,6 +13,7 @@ import (
 	"testing"
 
 	"github.com/homestead-db/homestead/internal/core/call"
+	"github.com/homestead-db/homestead/internal/redis/outbound"
 	"github.com/homestead-db/homestead/internal/redis/resp"
 )
 
@@ -96,7 +97,7 @@ func checkRandomPipeline(p *peer, seed uint64) {
 	var stream []byte
 	var replies []string
 	var counts [20]int
-	large := strings.Repeat("y", retainedBytes+1)
+	large := strings.Repeat("y", outbound.ReusedBytes+1)
 	p.play("CLIENT SETINFO LIB-NAME redis-py -> OK") // which is not taken for live traffic if the host is slow
 	p.play(fmt.Sprint("SET large", seed, " ", large, " -> OK"))
 	for range 3000 {

@@ -43,7 +43,7 @@ func TestTheBatchOfAClientThatIsCutOffRunsNoFurther(t *testing.T) {
 	p.cut()
 	c := r.connections()[0]
 	c.mu.Lock()
-	c.write([]byte("+a reply\r\n"))
+	c.output.Send([]byte("+a reply\r\n"), false, c.now)
 	c.mu.Unlock()
 	eventually(t, "the client is missed", func() bool { return c.socket.Unheard() >= pauseTime })
 	eventually(t, "the batch has ended", func() bool {
@@ -64,7 +64,7 @@ func TestWhatWasReadOfAClientThatIsCutOffRunsNoFurther(t *testing.T) {
 	p.cut()
 	c := r.connections()[0]
 	c.mu.Lock()
-	c.write([]byte("+a reply\r\n"))
+	c.output.Send([]byte("+a reply\r\n"), false, c.now)
 	c.mu.Unlock()
 	eventually(t, "the client is missed", func() bool { return c.socket.Unheard() >= pauseTime })
 	r.backend.answer(calls)
@@ -118,7 +118,7 @@ func TestARoundIsSentAgainOnlyForAClientThatIsStillThere(t *testing.T) {
 			eventually(t, "the batch has ended", func() bool {
 				c.mu.Lock()
 				defer c.mu.Unlock()
-				return c.queue.calls == 0
+				return c.output.Places() == 0
 			})
 			r.dial().play(fmt.Sprint("INCR k -> ", client.ran+1))
 		})

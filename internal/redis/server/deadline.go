@@ -18,10 +18,10 @@ func (c *conn) since() time.Duration {
 	switch b := &c.backlog; {
 	case !c.has(library.Waits) || !b.seatedInBulk(c.now):
 		return b.arrived
-	case c.queue.calls > 0 || c.output.waiting() > 0: // so the reply before has yet to leave
+	case c.output.Places() > 0 || c.output.Waiting() > 0: // so the reply before has yet to leave
 		return c.now
 	default:
-		return max(b.arrived, c.output.sentAt)
+		return max(b.arrived, c.output.SentAt())
 	}
 }
 
@@ -74,7 +74,7 @@ func (c *conn) mayRepeat(p *pending) bool {
 // waitedFor returns how much of its time a call has used.
 func (c *conn) waitedFor(p *pending) time.Duration {
 	switch {
-	case c.has(library.BearsDelay), c.has(library.Waits) && p != c.queue.head:
+	case c.has(library.BearsDelay), c.has(library.Waits) && p != c.output.First():
 		return 0
 	case c.has(library.Waits):
 		return c.now - max(p.since, c.queue.poppedAt)

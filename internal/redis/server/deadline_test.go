@@ -14,6 +14,7 @@ import (
 	"github.com/homestead-db/homestead/internal/lab/knownbug"
 	"github.com/homestead-db/homestead/internal/redis/admission"
 	"github.com/homestead-db/homestead/internal/redis/library"
+	"github.com/homestead-db/homestead/internal/redis/outbound"
 	"github.com/homestead-db/homestead/internal/redis/resp"
 )
 
@@ -142,7 +143,7 @@ func TestTheWaitInALongPipelineCountsAgainstItsCalls(t *testing.T) {
 	p.send(slices.Repeat([]string{"INCR k"}, count)...)
 	var started []*call.Call
 	r.awaitConn("the batch waits", func(c *conn) bool {
-		if c.backlog.busyBytes >= count*len(resp.AppendCommand(nil, "INCR", "k")) && c.queue.calls > 0 {
+		if c.backlog.busyBytes >= count*len(resp.AppendCommand(nil, "INCR", "k")) && c.output.Places() > 0 {
 			c.age(time.Minute)
 			r.backend.locked(func() { started, r.backend.held = r.backend.held, nil })
 		}
@@ -164,10 +165,10 @@ func TestAScanExcusesNothingBehindIt(t *testing.T) {
 	r.backend.hold()
 	p.send("INCR k", "SCAN 0", "INCR k")
 	r.awaitConn("it waits", func(c *conn) bool {
-		if c.queue.calls > 0 {
+		if c.output.Places() > 0 {
 			c.age(time.Hour)
 		}
-		return c.queue.calls > 0
+		return c.output.Places() > 0
 	})
 	r.resume()
 	p.expect("1", "-TRYAGAIN: batch too long", "-TRYAGAIN: batch too long")
@@ -189,7 +190,7 @@ func TestARoundIsSentAgainOnlyWhileItsClientWaits(t *testing.T) {
 			c := r.connections()[0]
 			c.mu.Lock()
 			c.backlog.deep, c.queue.poppedAt = true, c.queue.poppedAt-time.Hour
-			for k := c.queue.head; k != nil; k = k.next {
+			for k := c.output.First(); k != nil; k = k.place.Next() {
 				k.since -= time.Hour
 			}
 			for _, k := range calls[1:] {
@@ -322,7 +323,7 @@ func TestAWriterThatTakesNoRepliesIsKeptUntilAnOrder(t *testing.T) {
 	must(t, p.Conn.(*net.TCPConn).SetReadBuffer(1<<20))
 	deafen := func() {
 		p.send("GET large", "GET large", "GET large")
-		r.awaitConn("the replies wait", func(c *conn) bool { return c.output.waiting() > 16<<20 && c.work == nil })
+		r.awaitConn("the replies wait", func(c *conn) bool { return c.output.Waiting() > 16<<20 && c.work == nil })
 		r.outwait(func(*conn) {})
 	}
 	deafen()
@@ -405,7 +406,7 @@ func TestAWriterThatTakesNoRepliesGivesUpTheirMemoryOnceOthersNeedIt(t *testing.
 	must(t, p.Conn.(*net.TCPConn).SetReadBuffer(size))
 	p.send(slices.Repeat([]string{"GET large", "INCR k"}, count)...)
 	r.awaitConn("the replies wait", func(c *conn) bool {
-		return c.requests.Load() == 1+2*count && c.queue.calls == 0 && c.work == nil
+		return c.requests.Load() == 1+2*count && c.output.Places() == 0 && c.work == nil
 	})
 	r.fill(limit - 4*size)
 	eventually(t, "there is room again", func() bool {
@@ -431,12 +432,12 @@ func TestAWriterThatStallsAmidAReplyGivesUpItsMemory(t *testing.T) {
 	r := startPatientRig(t, budget.New(limit), limit)
 	p := r.dial()
 	p.play("SET {k}large " + strings.Repeat("x", size) + " -> OK")
-	must(t, p.Conn.(*net.TCPConn).SetReadBuffer(chunkBytes))
+	must(t, p.Conn.(*net.TCPConn).SetReadBuffer(outbound.ChunkBytes))
 	p.send("MGET" + strings.Repeat(" {k}large", count))
-	r.awaitConn("the reply waits", func(c *conn) bool { return c.output.waiting() > 4*size && c.work == nil })
+	r.awaitConn("the reply waits", func(c *conn) bool { return c.output.Waiting() > 4*size && c.work == nil })
 	r.fill(limit - 2*size)
 	r.outwait(func(*conn) {})
-	r.awaitConn("it has given up what it can", func(c *conn) bool { return c.deaf.Load() && !c.output.inTheWay.Load() && c.work == nil })
+	r.awaitConn("it has given up what it can", func(c *conn) bool { return c.deaf.Load() && !c.inTheWay.Load() && c.work == nil })
 	knownbug.Expect(t, "stalled-writers-keep-the-buffers", func(t testing.TB) {
 		if r.budget.Exhausted() {
 			t.Error("other clients have no room")

@@ -11,6 +11,7 @@ import (
 func (c *conn) shakeHands() (err error) {
 	if turns := c.server.handshakes; turns != nil {
 		c.secure, err = turns.Shake(c.socket, c.departed)
+		c.output.Secure = c.secure
 	}
 	return err
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/homestead-db/homestead/internal/redis/activity"
 	"github.com/homestead-db/homestead/internal/redis/admission"
 	"github.com/homestead-db/homestead/internal/redis/command"
+	"github.com/homestead-db/homestead/internal/redis/outbound"
 	"github.com/homestead-db/homestead/internal/redis/redirect"
 	"github.com/homestead-db/homestead/internal/redis/resp"
 	"github.com/homestead-db/homestead/internal/redis/session"
@@ -22,8 +23,6 @@ const (
 	idleInputBytes = 4 << 10
 	// flushBytes of replies are sent without waiting for the end of their batch.
 	flushBytes = 64 << 10
-	// retainedBytes is the size of the largest buffer that is used again.
-	retainedBytes = 4 * flushBytes
 	// briefBytes are the most that one step handles on the node's loop.
 	briefBytes = 128 << 10
 )
@@ -32,9 +31,8 @@ const (
 // borrow one only while they have work, so an idle one costs little.
 type workspace struct {
 	in []byte
-	// out holds replies. Those up to sendable come before any call in the queue.
+	// out gathers replies for the connection's output.
 	out       []byte
-	sendable  int
 	submitted bool // since the last flush
 	untimed   int  // requests since the clock was read
 
@@ -64,7 +62,7 @@ func borrowWorkspace() *workspace { return workspaces.Get().(*workspace) }
 
 func (w *workspace) release() {
 	const maxRetainedWords = 4096
-	if max(cap(w.out), cap(w.reply)) <= retainedBytes && max(cap(w.commands), cap(w.keys)) <= maxRetainedWords {
+	if max(cap(w.out), cap(w.reply)) <= outbound.ReusedBytes && max(cap(w.commands), cap(w.keys)) <= maxRetainedWords {
 		workspaces.Put(w)
 	}
 }

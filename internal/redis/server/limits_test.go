@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/homestead-db/homestead/internal/base/budget"
+	"github.com/homestead-db/homestead/internal/redis/outbound"
 )
 
 func TestSizeLimitsAreNamed(t *testing.T) {
@@ -79,7 +80,7 @@ func TestSlowReadersAboveTheFloorAreKept(t *testing.T) {
 	slow.send(slices.Repeat([]string{"GET large"}, replies)...)
 	left := int64(replies * len(fmt.Sprintf("$%d\r\n%*s\r\n", size, size, "")))
 	for range 16 { // at eight times the floor
-		n, err := io.CopyN(io.Discard, slow.Conn, chunkBytes)
+		n, err := io.CopyN(io.Discard, slow.Conn, outbound.ChunkBytes)
 		must(t, err)
 		left -= n
 		time.Sleep(patience / 8)
@@ -96,7 +97,7 @@ func TestExhaustedBudgetRefusesOnlyLargeRequests(t *testing.T) {
 	deaf.send(slices.Repeat([]string{"GET large"}, 1000)...)
 	// The kernel takes some replies, so the backlog can dip just under the limit
 	// once it has stopped growing. This keeps it over.
-	eventually(t, "the backlog fills the budget", func() bool { return r.Stats().BufferedBytes >= limit-2*chunkBytes })
+	eventually(t, "the backlog fills the budget", func() bool { return r.Stats().BufferedBytes >= limit-2*outbound.ChunkBytes })
 	var other budget.Account
 	other.Settle(r.budget, limit/2)
 	p.play(`

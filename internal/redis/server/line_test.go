@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/homestead-db/homestead/internal/base/budget"
+	"github.com/homestead-db/homestead/internal/redis/outbound"
 )
 
 // lineUp has the only client ask for more replies than a socket can hold, and then spends the budget.
@@ -15,7 +16,7 @@ func (r *rig) lineUp(p *peer, request string, placed func(*conn) bool) (c *conn,
 	p.send(request, request, request)
 	r.backend.answer(r.backend.take(r.t, 3))
 	c = r.connections()[0]
-	eventually(r.t, "the replies wait", func() bool { return c.output.held.Load() > 2*lineReplyBytes })
+	eventually(r.t, "the replies wait", func() bool { return c.output.Held() > 2*lineReplyBytes })
 	free = r.fill(lineLimit)
 	p.send("PING")
 	eventually(r.t, "it has a place", func() bool { return placed(c) })
@@ -63,12 +64,12 @@ func TestALineThatIsStuckIsClearedOfDeafReaders(t *testing.T) {
 	for range 2 * patrolsPerPatience {
 		c.inspect(true)
 	}
-	if c.output.aborted.Load() {
+	if c.output.Aborted() {
 		t.Fatal("it was closed in a line that moved")
 	}
 	eventually(t, "it is closed", func() bool {
 		c.inspect(false)
-		return c.output.aborted.Load()
+		return c.output.Aborted()
 	})
 }
 
@@ -76,7 +77,7 @@ func TestALineMovesWhileItsFirstReads(t *testing.T) {
 	r, p := startLine(t)
 	c, _ := r.lineUp(p, "GET large", func(c *conn) bool { return c.leadsLine.Load() })
 	c.heldBack.Store(false)
-	c.sightings.taken = -chunkBytes // as if it had read that since
+	c.sightings.taken = -outbound.ChunkBytes // as if it had read that since
 	if c.inspect(false); !r.lineMoved.Load() {
 		t.Error("the line counts as stuck")
 	}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/homestead-db/homestead/internal/core/call"
+	"github.com/homestead-db/homestead/internal/redis/outbound"
 	"github.com/homestead-db/homestead/internal/redis/resp"
 	"github.com/homestead-db/homestead/internal/sys/poll"
 )
@@ -268,7 +269,7 @@ func TestExpensiveReadsHoldNobodyUp(t *testing.T) {
 	r := startRig(t, func(o *Options, _ *limits) {
 		b.fakeBackend, o.Backend = o.Backend.(*fakeBackend), b
 	})
-	large := strings.Repeat("x", 2*retainedBytes)
+	large := strings.Repeat("x", 2*outbound.ReusedBytes)
 	r.dial().play("SET expensive " + large + " -> OK")
 	var readers []*peer
 	for range 8 {
@@ -317,7 +318,7 @@ func TestAnExpensiveReadIsRefusedAtItsDeadline(t *testing.T) {
 		t.Errorf("it may take %v", defaultLimits.expensiveTime)
 	}
 	p := r.dial()
-	p.play("SET expensive " + strings.Repeat("x", 2*retainedBytes) + " -> OK") // whose charge must not be left behind
+	p.play("SET expensive " + strings.Repeat("x", 2*outbound.ReusedBytes) + " -> OK") // whose charge must not be left behind
 	p.send("GET expensive", "INCR k")
 	p.expect("-"+tryAgain+call.TooExpensive, "1")
 }
@@ -345,7 +346,7 @@ func TestAllOfARunInVainCountsAgainstTheRead(t *testing.T) {
 
 func TestALargeReplyWaitsForTheCallsBeforeIt(t *testing.T) {
 	r := startRig(t, nil)
-	p, large := r.dial(), strings.Repeat("x", 2*retainedBytes)
+	p, large := r.dial(), strings.Repeat("x", 2*outbound.ReusedBytes)
 	p.play("SET large " + large + " -> OK")
 	r.backend.hold()
 	p.send("INCR k", "ECHO behind", "GET large", "INCR other")

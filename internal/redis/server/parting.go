@@ -19,16 +19,13 @@ import (
 
 const (
 	pollInterval = 25 * time.Millisecond
-	// withheldBytes leave one at a time, for clients that give each read only a second.
-	withheldBytes = 2
 	// PartingTime is the longest that Shutdown needs.
 	PartingTime = library.PartingTime
 )
 
 // A parting is a connection's way to being closed. The connection's lock guards it.
 type parting struct {
-	stage    library.Stage
-	withheld []byte // the last bytes of the replies so far
+	stage library.Stage
 	// delivered is how much the client had taken at movedAt.
 	delivered int64
 	movedAt   time.Duration
@@ -80,10 +77,10 @@ func (c *conn) advanceParting(began, now time.Duration) {
 // dripWithheld sends those of the withheld bytes that need not or cannot wait any longer.
 func (c *conn) dripWithheld(s library.Situation) {
 	switch {
-	case c.queue.calls > 0: // a later reply is to come
-		c.releaseWithheld(0)
+	case c.output.Places() > 0: // a later reply is to come
+		c.output.Release(0, c.now)
 	case s.SilentFor >= library.HaltTime/2:
-		c.releaseWithheld(1)
+		c.output.Release(1, c.now)
 	}
 }
 
@@ -97,8 +94,8 @@ func (c *conn) situation(began, now time.Duration) library.Situation {
 	}
 	return library.Situation{
 		Traits: c.identity.Load().traits, Wrote: c.wrote.Load(), Running: running, Leaves: c.leavesByRedirect(),
-		AtRest: !running && c.tx == nil && !c.midRequest.Load() && c.queue.calls == 0 &&
-			c.output.waiting() == 0 && c.socket.Unread() == 0 && c.socket.Undelivered() == 0,
+		AtRest: !running && c.tx == nil && !c.midRequest.Load() && c.output.Places() == 0 &&
+			c.output.Waiting() == 0 && c.socket.Unread() == 0 && c.socket.Undelivered() == 0,
 		LastedFor: now - began, SilentFor: now - c.backlog.newestAt, StuckFor: now - max(began, p.movedAt, c.backlog.newestAt),
 		UnbatchedFor: now - p.batchAt,
 	}
@@ -109,25 +106,9 @@ func (c *conn) closesNow() bool {
 	return c.parting.stage == library.Closing && c.tx == nil && (c.has(library.ResendsOnlyUnanswered) || c.has(library.OpensLikeIoredis) || !c.wrote.Load())
 }
 
-// withhold returns the part of some replies that may leave now, having sent what was kept
-// back before them. A transaction is let through, as its connection must outlive it.
-func (c *conn) withhold(replies []byte) []byte {
-	c.releaseWithheld(0)
-	if stage := c.parting.stage; stage != library.Withholding && stage != library.Refusing || c.tx != nil || c.stopped.Load() {
-		return replies
-	}
-	rest := max(0, len(replies)-withheldBytes)
-	c.parting.withheld = slices.Clone(replies[rest:])
-	return replies[:rest]
-}
-
-// releaseWithheld sends all but so many of the withheld bytes.
-func (c *conn) releaseWithheld(keep int) {
-	if p := &c.parting; len(p.withheld) > keep {
-		c.write(p.withheld[:len(p.withheld)-keep])
-		p.withheld = p.withheld[len(p.withheld)-keep:]
-		c.task.Wake() // in case the socket had no room
-	}
+// withholds reports whether the last bytes of replies must wait. A transaction is let through, as its connection must outlive it.
+func (c *conn) withholds() bool {
+	return (c.parting.stage == library.Withholding || c.parting.stage == library.Refusing) && c.tx == nil && !c.stopped.Load()
 }
 
 // awaitKeepers waits for the transactions for whose sake slot maps still name this node.

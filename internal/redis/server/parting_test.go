@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/homestead-db/homestead/internal/redis/library"
+	"github.com/homestead-db/homestead/internal/redis/outbound"
 	"github.com/homestead-db/homestead/internal/sys/poll"
 )
 
@@ -65,7 +66,7 @@ func (s *stop) after(silence time.Duration) (closed bool) {
 	eventually(s.t, "it is idle", func() bool {
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		idle, now := c.work == nil && c.queue.calls == 0 && c.socket.Undelivered() == 0, c.backlog.newestAt+silence
+		idle, now := c.work == nil && c.output.Places() == 0 && c.socket.Undelivered() == 0, c.backlog.newestAt+silence
 		if idle {
 			c.advanceParting(now-s.lastedFor, now)
 		}
@@ -188,7 +189,7 @@ func TestAnyWriterGetsTimeToReadItsLastReply(t *testing.T) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for since, want := range map[time.Duration]time.Duration{0: readingTime, time.Second: readingTime - time.Second, time.Hour: briefLinger} {
-		if c.now = c.output.sentAt + since; c.output.sentAt == 0 || c.lingerTime() != want {
+		if c.now = c.output.SentAt() + since; c.output.SentAt() == 0 || c.lingerTime() != want {
 			t.Errorf("%v after its reply, it gets %v", since, c.lingerTime())
 		}
 	}
@@ -221,14 +222,14 @@ func TestAStopWaitsForAClientJustWhileItReads(t *testing.T) {
 	for range 3 {
 		before := c.socket.Delivered()
 		eventually(t, "it has taken more", func() bool {
-			_, err := p.Read(make([]byte, chunkBytes))
+			_, err := p.Read(make([]byte, outbound.ChunkBytes))
 			must(t, err)
 			return c.socket.Delivered() > before
 		})
 		now += library.StuckTime
 		c.pollParting(began, now)
 	}
-	if c.output.aborted.Load() {
+	if c.output.Aborted() {
 		t.Fatal("a client was cut off as it read")
 	}
 	eventually(t, "it is cut off", func() bool {
@@ -296,7 +297,7 @@ func TestWithheldBytesKeepTheirPlaceWhenAPartingBeginsAnew(t *testing.T) {
 	r.awaitConn("it withholds", func(c *conn) bool { c.parting.stage = library.Withholding; return true })
 	p.send("INCR k")
 	r.awaitConn("it serves again", func(c *conn) bool {
-		if len(c.parting.withheld) > 0 {
+		if c.output.Withheld() > 0 {
 			c.parting.stage = library.Serving
 		}
 		return c.parting.stage == library.Serving

@@ -126,7 +126,7 @@ func (c *conn) pollHolding(began, now time.Duration) bool {
 func (c *conn) hold() {
 	p := &c.parting
 	p.held, p.heldAt, p.puttingOff, p.stage = true, poll.Now(), false, library.Serving
-	c.releaseWithheld(0)
+	c.output.Release(0, c.now)
 }
 
 func (c *conn) release() { c.parting.held, c.parting.stage = false, library.Withholding }
@@ -184,7 +184,7 @@ func (c *conn) beginWatching() bool {
 		c.transaction()
 		return true
 	}
-	if c.queue.calls == 0 { // as such a client sends nothing else with a WATCH
+	if c.output.Places() == 0 { // as such a client sends nothing else with a WATCH
 		c.hold()
 	}
 	c.awaitClosing(max(roundTime, c.server.limits.roomTimeout))

@@ -64,7 +64,7 @@ func (c *conn) tryExpensiveRead(s shape) (answered bool) {
 	switch now := poll.Now(); {
 	case ended && r.answered:
 		c.noteWait(w.spec, k, now-since)
-		c.appendLargeReply(s, &w.session, &r.Result, c.queue.calls == 0)
+		c.appendLargeReply(s, &w.session, &r.Result, c.output.Places() == 0)
 	case now >= deadline:
 		c.noteWait(w.spec, k, now-since)
 		c.refuse(s, []byte(call.TooExpensive))

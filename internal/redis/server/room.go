@@ -4,7 +4,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/homestead-db/homestead/internal/redis/replies"
+	"github.com/homestead-db/homestead/internal/redis/outbound"
 )
 
 // A write's reply cannot be refused, as the write has happened, and is kept for as long as its client
@@ -83,7 +83,7 @@ func (c *conn) leaveLine() {
 	if c.place == nil {
 		return
 	}
-	if c.place.First() && !c.output.aborted.Load() {
+	if c.place.First() && !c.output.Aborted() {
 		c.server.lineMoved.Store(true)
 	}
 	c.leadsLine.Store(false)
@@ -92,7 +92,7 @@ func (c *conn) leaveLine() {
 }
 
 func (c *conn) heldBytes() int {
-	return c.queue.bytes + c.queue.returning*int(c.forecast.bytes.Load()) + c.output.waiting()
+	return c.output.PlacedBytes() + c.queue.returning*int(c.forecast.bytes.Load()) + c.output.Waiting()
 }
 
 func (c *conn) withinShare() bool {
@@ -122,7 +122,7 @@ func (c *conn) mayGoOn() bool {
 // passes lets a connection go on without room, once its client can wait no longer. Its requests are then refused,
 // and refusals that wait take next to no memory. Only a client that sends nothing refusable meets the last limit.
 func (c *conn) passes() bool {
-	if c.mayHoldUp() || c.heldBytes() >= 2*c.server.limits.pipelineBytes+replies.PackedBytes || c.server.budget.Overrun() && c.heldBytes() > allowanceBytes {
+	if c.mayHoldUp() || c.heldBytes() >= 2*c.server.limits.pipelineBytes+outbound.PackedBytes || c.server.budget.Overrun() && c.heldBytes() > allowanceBytes {
 		return false
 	}
 	c.crowded = c.crowded || c.expired() != nil

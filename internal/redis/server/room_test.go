@@ -99,7 +99,7 @@ func TestARequestIsNotTimedWhileTheNodeDoesNotReadIt(t *testing.T) {
 	p.send("GET large", "GET large", "GET large")
 	r.backend.answer(r.backend.take(t, 3))
 	c := r.connections()[0]
-	eventually(t, "the reply waits", func() bool { return c.output.held.Load() > 0 })
+	eventually(t, "the reply waits", func() bool { return c.output.Held() > 0 })
 	p.sendRaw("*2\r\n$4\r\nECHO\r\n$100000\r\n" + large[:100_000] + "\r\n")
 	eventually(t, "the node has stopped reading", func() (stopped bool) {
 		c.mu.Lock() // so that it stays so

@@ -305,7 +305,7 @@ func (c *conn) routeExec() {
 	if !c.has(library.SendsUnawaited) {
 		return
 	}
-	if c.queue.calls == 0 {
+	if c.output.Places() == 0 {
 		r.tryAt = 0 // its WATCH may be at the primary, if it has since got an old map
 	}
 	if tx.obstacle = c.redirectIfAlone(slot, tx.partition, tx.commands[0], !tx.writes); c.passed() {
@@ -390,12 +390,12 @@ func (c *conn) redirectIfAlone(slot topology.Slot, name []byte, words [][]byte, 
 		return nil
 	}
 	// The reply must leave as soon as it is made, as the request keeps its place only briefly.
-	if c.awaitAtMost(c.server.limits.passingTime, func() bool { return c.queue.calls == 0 }); leaves {
+	if c.awaitAtMost(c.server.limits.passingTime, func() bool { return c.output.Places() == 0 }); leaves {
 		c.awaitCalls()
 	}
 	c.socket.Recheck()
 	c.readAhead()
-	if r.tryAt = c.now + c.server.limits.redirectInterval; !leaves && (c.queue.calls > 0 || drained() || c.mayFollow(name)) {
+	if r.tryAt = c.now + c.server.limits.redirectInterval; !leaves && (c.output.Places() > 0 || drained() || c.mayFollow(name)) {
 		r.tryAt += 3 * c.server.limits.redirectInterval // as the wait has held up its other requests in vain
 		return nil
 	}

@@ -68,8 +68,8 @@ func (d *drain) ended(lasted time.Duration) bool {
 	if d.read = d.read || d.followInput(lasted, overdue || deaf); !d.read {
 		return false
 	}
-	popped := d.routing.submitted - uint64(d.queue.calls)
-	for p, n := d.queue.head, popped+1; p != nil && (first || (overdue || deaf) && n <= d.calls); p, n = p.next, n+1 {
+	popped := d.routing.submitted - uint64(d.output.Places())
+	for p, n := d.output.First(), popped+1; p != nil && (first || (overdue || deaf) && n <= d.calls); p, n = p.place.Next(), n+1 {
 		if !d.leads(topology.Slot(p.slot)) {
 			d.calls, p.overtaken = max(d.calls, n), p.overtaken || overdue || deaf
 		}

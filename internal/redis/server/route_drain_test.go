@@ -202,7 +202,7 @@ func TestALargeBacklogForMovedSlotsHoldsUpNoDrain(t *testing.T) {
 	r.backend.hold()
 	r.backend.answer(first)
 	defer r.resume()
-	r.awaitConn("it is taken for a stream", func(c *conn) bool { c.backlog.stream = true; return c.queue.calls == 0 })
+	r.awaitConn("it is taken for a stream", func(c *conn) bool { c.backlog.stream = true; return c.output.Places() == 0 })
 	began := time.Now()
 	r.Drain()
 	knownbug.Expect(t, "cluster-port-waits-without-a-deadline", func(t testing.TB) {

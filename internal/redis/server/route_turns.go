@@ -237,7 +237,7 @@ func (c *conn) awaitReport(report *drainReport) (came bool) {
 			return true
 		}
 		c.readAhead() // for a drain to search
-		return c.output.aborted.Load()
+		return c.output.Aborted()
 	})
 	c.work.batch.void.Fill() // even if the report came at once
 	r.atBarrier, r.undrained = false, report

@@ -128,7 +128,7 @@ func (c *conn) keepWatchFor(s *shape) {
 
 // answerWatch ends a WATCH whose EXEC has a reply, unless its client may have given up waiting for that.
 func (c *conn) answerWatch(id uint64) {
-	if c.socket.HungUp() || c.socket.Failed() || c.output.aborted.Load() || c.late() {
+	if c.socket.HungUp() || c.socket.Failed() || c.output.Aborted() || c.late() {
 		c.server.watches.Lose(id)
 	} else {
 		c.server.watches.End(id)
@@ -255,7 +255,7 @@ func (c *conn) askOfWatches(request watches.Request) (*watches.Report, error) {
 	})
 	deadline := max(c.since()+c.server.limits.maxWaitTime, c.now+c.server.limits.passingTime)
 	defer c.wakeAt(deadline).Stop()
-	c.awaitInTime(func() bool { return report.Load() != nil || c.now >= deadline || c.output.aborted.Load() })
+	c.awaitInTime(func() bool { return report.Load() != nil || c.now >= deadline || c.output.Aborted() })
 	if came := report.Load(); came != nil {
 		return came, nil
 	}

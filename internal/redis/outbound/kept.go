@@ -1,5 +1,4 @@
-// Package replies holds the replies that a connection's socket has had no room for, in as little memory as it can.
-package replies
+package outbound
 
 import (
 	"bytes"
@@ -18,10 +17,10 @@ const (
 	packableBytes = 256 << 10
 )
 
-// A Queue has replies in their order. The zero value is empty.
-type Queue struct {
-	// Refused says that the latest replies have a refusal among them.
-	Refused bool
+// kept holds the replies that a socket has had no room for, in their order and in as little memory as it can.
+type kept struct {
+	// refused says that the latest replies have a refusal among them.
+	refused bool
 
 	buffers ring.Queue[buffer]
 	bytes   int // in them
@@ -33,21 +32,18 @@ type buffer struct {
 	packed, pruned bool
 }
 
-// Bytes returns the size of its buffers.
-func (q *Queue) Bytes() int { return q.bytes }
-
-func (q *Queue) replace(b *buffer, replies []byte, packed bool) {
+func (q *kept) replace(b *buffer, replies []byte, packed bool) {
 	q.bytes += len(replies) - len(b.replies)
 	b.replies, b.packed = replies, packed
 }
 
-func (q *Queue) pack(b *buffer) {
+func (q *kept) pack(b *buffer) {
 	if !b.packed {
 		q.replace(b, bytes.Clone(s2.Encode(nil, b.replies)), true)
 	}
 }
 
-func (q *Queue) unpack(b *buffer) {
+func (q *kept) unpack(b *buffer) {
 	if b.packed {
 		replies, err := s2.Decode(nil, b.replies)
 		if err != nil {
@@ -57,30 +53,30 @@ func (q *Queue) unpack(b *buffer) {
 	}
 }
 
-// Add keeps a copy of some replies.
-func (q *Queue) Add(replies []byte) {
+// add keeps a copy of some replies.
+func (q *kept) add(replies []byte) {
 	switch last := q.buffers.Back(); {
 	case len(replies) == 0:
 	case last != nil && !last.packed && len(last.replies)+len(replies) <= joinedBytes:
 		q.replace(last, append(last.replies, replies...), false)
 	default:
-		q.Keep(bytes.Clone(replies))
+		q.keep(bytes.Clone(replies))
 	}
 }
 
-// Keep takes over a buffer of replies. A batch that is refused as fast as it comes may have millions of
+// keep takes over a buffer of replies. A batch that is refused as fast as it comes may have millions of
 // equal ones, so the buffer before is compressed, unless it is being sent.
-func (q *Queue) Keep(replies []byte) {
-	if last := q.buffers.Back(); q.Refused && q.bytes >= PackedBytes && q.buffers.Len() > 1 && len(last.replies) <= packableBytes {
+func (q *kept) keep(replies []byte) {
+	if last := q.buffers.Back(); q.refused && q.bytes >= PackedBytes && q.buffers.Len() > 1 && len(last.replies) <= packableBytes {
 		q.pack(last)
-		q.Refused = false
+		q.refused = false
 	}
 	q.buffers.Push(buffer{replies: replies})
 	q.bytes += len(replies)
 }
 
-// Send offers the next bytes to a function, which returns how many it has taken. The queue must not be empty.
-func (q *Queue) Send(take func([]byte) int) {
+// send offers the next bytes to a function, which returns how many it has taken. There must be some.
+func (q *kept) send(take func([]byte) int) {
 	first := q.buffers.Front()
 	q.unpack(first)
 	if q.offset += take(first.replies[q.offset:]); q.offset == len(first.replies) {
@@ -88,9 +84,9 @@ func (q *Queue) Send(take func([]byte) int) {
 	}
 }
 
-// Prune puts an error in place of each reply that is larger, except in the first buffer, which may be partly sent.
+// prune puts an error in place of each reply that is larger, except in the first buffer, which may be partly sent.
 // All buffers must have whole replies.
-func (q *Queue) Prune(dropped []byte) {
+func (q *kept) prune(dropped []byte) {
 	for i := q.buffers.First() + 1; i < q.buffers.End(); i++ {
 		if b := q.buffers.At(i); !b.pruned {
 			q.unpack(b)
