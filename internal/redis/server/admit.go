@@ -8,6 +8,7 @@ import (
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/redis/admission"
+	"github.com/homestead-db/homestead/internal/redis/inbound"
 	"github.com/homestead-db/homestead/internal/sys/fiber"
 )
 
@@ -55,28 +56,28 @@ func (w *waiter) Wake() {
 // enter finds a call of some size a seat in its window, or else says what kept it out. A connection
 // that is shedding load waits for one only briefly, or to finish a request that has begun.
 func (c *conn) enter(window *admission.Window, k *call.Call, bytes int, begun bool) (seat admission.Seat, full admission.Limit) {
-	b, applicant := &c.backlog, admission.Applicant{Slot: k.Slot, Bytes: bytes, Bulk: c.yieldsSeats()}
+	b, applicant := &c.input, admission.Applicant{Slot: k.Slot, Bytes: bytes, Bulk: c.yieldsSeats()}
 	if full = admission.Backlog; c.resend() {
 		seat, full = window.Enter(applicant, c.now)
 	}
 	mayWait := func() bool {
-		return (begun || (!b.shedding(c.now) || c.now < b.arrived+graceTime) && (!k.Cold || c.now >= b.shedColdUntil)) && c.expired() == nil
+		return (begun || b.MayWait(k.Cold, c.now)) && c.expired() == nil
 	}
 	if full != admission.None && mayWait() {
 		seat, full = c.awaitSeat(window, applicant, full, mayWait)
 	}
 	if full == admission.ShardQueue && k.Cold { // a slow disk is no reason to refuse other requests
-		b.shedColdUntil = c.now + sheddingTime
+		b.ShedCold(c.now)
 	} else if full != admission.None && c.hindrance() == nil {
-		b.shed(c.now)
+		b.Shed(c.now)
 	}
-	if !b.shedding(c.now) { // or it is known to be live traffic, of which nothing is sent again
+	if !b.Shedding(c.now) { // or it is known to be live traffic, of which nothing is sent again
 		k.Round = c.resender.round
 	}
 	k.Bulk = c.inBulk(bytes)
 	waited := c.now - c.since()
 	if !k.Bulk {
-		waited += b.unseen
+		waited += b.Unseen
 	}
 	longest := c.server.limits.roomTimeout
 	if c.routing != nil && c.now <= c.routing.deadline { // so it may have waited for other nodes
@@ -113,7 +114,7 @@ func (c *conn) awaitSeat(window *admission.Window, a admission.Applicant, full a
 		if quiet {
 			until = min(until, c.now+quietTime)
 		}
-		if graceEnd := c.backlog.arrived + graceTime; c.backlog.shedding(c.now) && c.now < graceEnd {
+		if graceEnd := c.input.GraceEnd(); c.input.Shedding(c.now) && c.now < graceEnd {
 			until = min(until, graceEnd)
 		}
 		timer.Reset(until - c.now)
@@ -126,17 +127,9 @@ func (c *conn) awaitSeat(window *admission.Window, a admission.Applicant, full a
 // inBulk reports whether a request of some size is one of many, whose sender would rather wait
 // than be refused. A large one may only seem so.
 func (c *conn) inBulk(bytes int) bool {
-	alone := bytes >= readBytes/2 && c.output.Places() == 0 && c.backlog.bytes == 0
-	return !alone && c.backlog.bulk(c.now)
+	alone := bytes >= inbound.ReadBytes/2 && c.output.Places() == 0 && c.input.Bytes() == 0
+	return !alone && c.input.Bulk(c.now)
 }
 
-// yieldsSeats reports whether the connection's calls must leave part of a window to others. Live traffic looks like a
-// batch after any stall, and would never catch up in that part. So one that has lately been seen to be live need not.
-func (c *conn) yieldsSeats() bool {
-	const liveTime = 2 * time.Second
-	b := &c.backlog
-	if b.shedding(c.now) || !b.deep && c.output.Places() > 0 && (c.now < b.liveUntil || b.newestAt-b.freshAt > floodTime) {
-		b.liveUntil = c.now + liveTime
-	}
-	return b.seatedInBulk(c.now) && (b.stream || b.waits || c.now >= b.liveUntil)
-}
+// yieldsSeats reports whether the connection's calls must leave part of a window to others.
+func (c *conn) yieldsSeats() bool { return c.input.YieldsSeats(c.output.Places() > 0, c.now) }

@@ -6,9 +6,8 @@ import (
 	"time"
 
 	"github.com/homestead-db/homestead/internal/base/budget"
-	"github.com/homestead-db/homestead/internal/base/timing"
 	"github.com/homestead-db/homestead/internal/core/call"
-	"github.com/homestead-db/homestead/internal/redis/outbound"
+	"github.com/homestead-db/homestead/internal/redis/inbound"
 	"github.com/homestead-db/homestead/internal/sys/poll"
 )
 
@@ -53,10 +52,11 @@ func TestReadsFromMemoryAreRefusedLast(t *testing.T) {
 	r.awaitIdle()
 	c := r.connections()[0]
 	c.mu.Lock()
-	c.backlog.add([]byte("*2\r\n$3\r\nGET\r\n$1\r\nk\r\n"+"EXISTS k\r\nINCR n\r\n"), c.now-stallTime)
-	c.backlog.excused, c.backlog.shedUntil = c.now-time.Hour, c.now+time.Hour
-	c.backlog.arrived = c.now - time.Hour
-	stale := c.backlog.stale(c.now - time.Minute)
+	c.input.Add([]byte("*2\r\n$3\r\nGET\r\n$1\r\nk\r\n"+"EXISTS k\r\nINCR n\r\n"), c.now-inbound.StallTime)
+	c.input.Shed(c.now + time.Hour)
+	c.input.Excused = c.now - time.Hour
+	c.input.Arrived = c.now - time.Hour
+	stale := c.input.Stale(c.now - time.Minute)
 	c.mu.Unlock()
 	if !stale {
 		t.Fatal("it has not long been behind")
@@ -65,42 +65,8 @@ func TestReadsFromMemoryAreRefusedLast(t *testing.T) {
 	p.expect(`"v"`, "1", "-TRYAGAIN: overloaded: the node is behind with this connection's requests", "PONG")
 }
 
-func TestAStallThatLeavesTimeToAnswerShedsNothing(t *testing.T) {
-	var b backlog
-	for now := time.Duration(0); now < defaultLimits.roomTimeout; now += 10 * time.Millisecond {
-		b.add(make([]byte, 100), now)
-		if b.judge(false, now); b.shedding(now) && now < timing.Failover {
-			t.Fatalf("it sheds load after %v", now)
-		}
-	}
-	if !b.stale(defaultLimits.roomTimeout) {
-		t.Error("it lets its requests run out of time")
-	}
-}
-
-func TestLiveTrafficIsNoBatchAfterAStall(t *testing.T) {
-	const step = 10 * time.Millisecond
-	for _, live := range []bool{true, false} {
-		c := &conn{now: time.Hour}
-		c.backlog.freshAt, c.backlog.arrived = c.now, c.now+time.Second
-		c.output.Reserve(nil, new(outbound.Place[pending]), 0)
-		for end := c.now + time.Second; live && c.now < end; c.now += step {
-			c.backlog.count(100, c.now)
-			c.yieldsSeats()
-		}
-		c.now += 300 * time.Millisecond
-		c.backlog.add(make([]byte, 2*readBytes), c.now)
-		if c.backlog.judge(false, c.now); c.yieldsSeats() == live {
-			t.Errorf("live is %v, and so is whether it yields", live)
-		}
-		if c.now += 3 * time.Second; !c.yieldsSeats() {
-			t.Error("a connection that stays deep does not yield")
-		}
-	}
-}
-
 // waitInSocket returns the time that is counted against a request which arrives during a stall. That ends with atEnd.
-func waitInSocket(t *testing.T, stall time.Duration, atEnd func(*backlog)) time.Duration {
+func waitInSocket(t *testing.T, stall time.Duration, atEnd func(*inbound.Reader)) time.Duration {
 	if runtime.GOOS != "linux" {
 		t.Skip("the system does not date input")
 	}
@@ -117,7 +83,7 @@ func waitInSocket(t *testing.T, stall time.Duration, atEnd func(*backlog)) time.
 		time.Sleep(stall)
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		atEnd(&c.backlog)
+		atEnd(&c.input)
 	})
 	<-stalled
 	p.send("INCR k")
@@ -131,7 +97,7 @@ func waitInSocket(t *testing.T, stall time.Duration, atEnd func(*backlog)) time.
 
 func TestAStallCountsAgainstTheRequestsThatLayInTheSocket(t *testing.T) {
 	const stall = 200 * time.Millisecond
-	if waited := waitInSocket(t, stall, func(*backlog) {}); waited < stall/2 {
+	if waited := waitInSocket(t, stall, func(*inbound.Reader) {}); waited < stall/2 {
 		t.Errorf("it has waited only %v", waited)
 	}
 }
@@ -139,9 +105,9 @@ func TestAStallCountsAgainstTheRequestsThatLayInTheSocket(t *testing.T) {
 // As for a request that a patient client has sent behind a blocking command.
 func TestAStallCountsNoTimeThatWasExcused(t *testing.T) {
 	excused := make(chan time.Duration, 1)
-	waited := waitInSocket(t, 200*time.Millisecond, func(b *backlog) {
-		b.excuse(poll.Now())
-		excused <- b.excused
+	waited := waitInSocket(t, 200*time.Millisecond, func(b *inbound.Reader) {
+		b.Excuse(poll.Now())
+		excused <- b.Excused
 	})
 	if most := poll.Now() - <-excused; waited > most {
 		t.Errorf("it has waited %v, of %v since it was excused", waited, most)

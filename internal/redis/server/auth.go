@@ -38,7 +38,7 @@ func (c *conn) signIn(id *identity, name, password []byte) (err error) {
 	from := access.Source{User: string(name), Network: access.NetworkOf(c.socket.RemoteAddr()), Failed: c.failedSignIn}
 	c.block(func() { id.passwordHash, err = c.server.options.Users.Check(from, password) })
 	if !c.wrote.Load() { // so a resend could repeat nothing
-		c.backlog.excuse(c.now)
+		c.input.Excuse(c.now)
 	}
 	if err != nil {
 		c.failedSignIn = true

@@ -40,7 +40,7 @@ func (c *conn) executeBlocking(name []byte, spec *command.Spec, args [][]byte) {
 	wait, _ = command.WaitOf(spec, args)
 	waiter := c.server.blocked.Join(c.server.options.Backend, name, &wait, c.task.Wake)
 	defer waiter.Leave()
-	defer func() { c.backlog.excuse(c.now) }() // only now does its client expect a wait
+	defer func() { c.input.Excuse(c.now) }() // only now does its client expect a wait
 	defer context.AfterFunc(waiting, c.task.Wake)()
 	// A refusal, as during a change of leader, is no news to a client that would wait anyway.
 	inVain := func(result *call.Result) bool {
@@ -102,7 +102,7 @@ func (c *conn) isMet(name []byte, condition [][]byte, otherwise func([]byte, *ca
 		return otherwise(out, result)
 	}})
 	c.await(func() bool { return ended })
-	c.backlog.excuse(c.now) // or a pop that follows would be charged with this read's time
+	c.input.Excuse(c.now) // or a pop that follows would be charged with this read's time
 	return met
 }
 
@@ -147,7 +147,7 @@ func (c *conn) tooLateToPop() bool { return c.now-c.waitEnd >= c.server.limits.r
 
 // clientLeft reports whether the connection is known to have ended.
 func (c *conn) clientLeft() bool {
-	c.backlog.excuse(c.now) // what it sends meanwhile is not late
+	c.input.Excuse(c.now) // what it sends meanwhile is not late
 	c.readAhead()
-	return c.backlog.ended || c.stopped.Load() || c.socket.Failed()
+	return c.input.Ended || c.stopped.Load() || c.socket.Failed()
 }

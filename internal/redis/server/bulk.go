@@ -59,7 +59,7 @@ func (c *conn) resend() (open bool) {
 	if !r.setback.Load() {
 		return true
 	}
-	wanted := c.backlog.bulk(c.now) && !c.output.Aborted() && (!c.stopped.Load() || c.server.stopping.Err() == nil) && c.hindrance() == nil
+	wanted := c.input.Bulk(c.now) && !c.output.Aborted() && (!c.stopped.Load() || c.server.stopping.Err() == nil) && c.hindrance() == nil
 	if r.crowded = wanted && c.outputFull(); r.crowded || wanted && !c.allEnded() {
 		return false
 	}

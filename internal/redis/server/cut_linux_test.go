@@ -109,7 +109,7 @@ func TestARoundIsSentAgainOnlyForAClientThatIsStillThere(t *testing.T) {
 			c := r.connections()[0]
 			client.leave(p, c)
 			c.mu.Lock()
-			c.backlog.deep = true
+			c.input.Deep = true
 			r.backend.answer(calls[:1])
 			for _, k := range calls[1:] {
 				endAs(k, call.Refused, busy)

@@ -15,13 +15,13 @@ import (
 
 // since returns when the time of the running requests began.
 func (c *conn) since() time.Duration {
-	switch b := &c.backlog; {
-	case !c.has(library.Waits) || !b.seatedInBulk(c.now):
-		return b.arrived
+	switch b := &c.input; {
+	case !c.has(library.Waits) || !b.SeatedInBulk(c.now):
+		return b.Arrived
 	case c.output.Places() > 0 || c.output.Waiting() > 0: // so the reply before has yet to leave
 		return c.now
 	default:
-		return max(b.arrived, c.output.SentAt())
+		return max(b.Arrived, c.output.SentAt())
 	}
 }
 
@@ -32,9 +32,9 @@ func (c *conn) expired() []byte {
 		return cause
 	case c.passed():
 		return []byte(causeSkipped)
-	case c.backlog.overflowed:
+	case c.input.Overflowed:
 		return admission.CauseTooLarge
-	case c.now-c.backlog.arrived >= c.server.limits.roomTimeout && !c.has(library.Waits):
+	case c.now-c.input.Arrived >= c.server.limits.roomTimeout && !c.has(library.Waits):
 		return admission.CauseTooLate
 	case c.crowded && !c.hasRoom():
 		return admission.CauseUnread

@@ -13,6 +13,7 @@ import (
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/lab/knownbug"
 	"github.com/homestead-db/homestead/internal/redis/admission"
+	"github.com/homestead-db/homestead/internal/redis/inbound"
 	"github.com/homestead-db/homestead/internal/redis/library"
 	"github.com/homestead-db/homestead/internal/redis/outbound"
 	"github.com/homestead-db/homestead/internal/redis/resp"
@@ -54,12 +55,7 @@ func (r *rig) resume() {
 
 // age makes all that a connection has been sent older. The caller holds its lock.
 func (c *conn) age(by time.Duration) {
-	b := &c.backlog
-	b.arrived, b.excused = b.arrived-by, b.excused-by
-	for range b.arrivals.Len() {
-		a := b.arrivals.Pop()
-		b.arrivals.Push(arrival{a.bytes, a.at - by})
-	}
+	c.input.Backdate(by)
 }
 
 // sendAside sends so many bytes that they may have to wait.
@@ -143,7 +139,7 @@ func TestTheWaitInALongPipelineCountsAgainstItsCalls(t *testing.T) {
 	p.send(slices.Repeat([]string{"INCR k"}, count)...)
 	var started []*call.Call
 	r.awaitConn("the batch waits", func(c *conn) bool {
-		if c.backlog.busyBytes >= count*len(resp.AppendCommand(nil, "INCR", "k")) && c.output.Places() > 0 {
+		if c.input.BusyBytes >= count*len(resp.AppendCommand(nil, "INCR", "k")) && c.output.Places() > 0 {
 			c.age(time.Minute)
 			r.backend.locked(func() { started, r.backend.held = r.backend.held, nil })
 		}
@@ -189,7 +185,7 @@ func TestARoundIsSentAgainOnlyWhileItsClientWaits(t *testing.T) {
 			r.awaitIdle()
 			c := r.connections()[0]
 			c.mu.Lock()
-			c.backlog.deep, c.queue.poppedAt = true, c.queue.poppedAt-time.Hour
+			c.input.Deep, c.queue.poppedAt = true, c.queue.poppedAt-time.Hour
 			for k := c.output.First(); k != nil; k = k.place.Next() {
 				k.since -= time.Hour
 			}
@@ -301,7 +297,7 @@ func TestAWriterThatStallsAmidARequestIsKept(t *testing.T) {
 	p.play("INCR k -> 1")
 	stall := func(start string) {
 		p.sendRaw(start)
-		r.awaitConn("it is taken in", func(c *conn) bool { return len(c.input) == len(start) && c.work == nil })
+		r.awaitConn("it is taken in", func(c *conn) bool { return len(c.input.Partial) == len(start) && c.work == nil })
 		r.outwait(func(c *conn) { c.suspended.Store(false) })
 	}
 	stall("*2\r\n$4\r\nINCR\r\n$1")
@@ -347,7 +343,7 @@ func TestAWaitLeavesNothingInASocketThatHadFilledBeforeIt(t *testing.T) {
 	}
 	p := r.dialAs("redis-py")
 	r.awaitIdle()
-	c, batch := r.connections()[0], strings.Repeat("INCR k\r\n", 3*readBytes/2/len("INCR k\r\n"))
+	c, batch := r.connections()[0], strings.Repeat("INCR k\r\n", 3*inbound.ReadBytes/2/len("INCR k\r\n"))
 	stopped, resume := make(chan struct{}), make(chan struct{})
 	r.options.Loop.Post(func() {
 		close(stopped)
@@ -452,7 +448,7 @@ func TestAnOldCallOnASharedConnectionCostsANewOneNothing(t *testing.T) {
 	p.send("INCR first")
 	calls := r.backend.take(t, 1)
 	r.awaitIdle()
-	r.awaitConn("it is old", func(c *conn) bool { c.age(time.Hour); c.backlog.deep = true; return true })
+	r.awaitConn("it is old", func(c *conn) bool { c.age(time.Hour); c.input.Deep = true; return true })
 	p.send("INCR second")
 	r.awaitConn("it is taken", func(c *conn) bool { return c.requests.Load() == 3 })
 	r.backend.answer(calls)

@@ -64,7 +64,7 @@ func (c *conn) orderCatalogs(name string, run func(outbox.Admin, [][]byte) ([]by
 	var reply []byte
 	var err error
 	c.block(func() { reply, err = run(admin, words) })
-	if c.backlog.excuse(c.now); errors.As(err, new(outbox.Refusal)) {
+	if c.input.Excuse(c.now); errors.As(err, new(outbox.Refusal)) {
 		return err
 	} else if err != nil {
 		return refusal(unknown + err.Error() + "; send the same " + name + " again to finish it")

@@ -3,7 +3,6 @@ package server
 import (
 	"errors"
 
-	"github.com/homestead-db/homestead/internal/redis/handshake"
 	"golang.org/x/sys/unix"
 )
 
@@ -22,9 +21,4 @@ func (c *conn) departed() (gone bool) {
 		gone = n <= 0 && !errors.Is(err, unix.EAGAIN)
 	})
 	return gone || err != nil || c.stopped.Load()
-}
-
-// ragged reports whether the client's input, of which this is the last, stops inside a line or a record.
-func (c *conn) ragged(last byte) bool {
-	return last != '\n' || c.secure != nil && handshake.Midway(c.secure)
 }

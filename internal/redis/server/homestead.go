@@ -179,7 +179,7 @@ func (c *conn) hsAdmin(args [][]byte) error {
 	var answer []byte
 	var err error
 	c.block(func() { answer, err = c.server.options.Backend.Admin(ctx, words) })
-	if c.backlog.excuse(c.now); err != nil {
+	if c.input.Excuse(c.now); err != nil {
 		return refusal("ERR " + err.Error())
 	}
 	return c.reply(resp.AppendBulk(c.work.out, answer))

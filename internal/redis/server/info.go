@@ -99,7 +99,7 @@ func (c *conn) info(wanted [][]byte) error {
 func (c *conn) servingSection() resp.Fields {
 	var locally, anywhere bool
 	c.block(func() { locally, anywhere = c.server.options.Backend.Serving() })
-	c.backlog.excuse(c.now)
+	c.input.Excuse(c.now)
 	digit := map[bool]int{true: 1}
 	return resp.Fields{"serving", digit[locally], "serving_anywhere", digit[anywhere]}
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/homestead-db/homestead/internal/redis/activity"
 	"github.com/homestead-db/homestead/internal/redis/admission"
 	"github.com/homestead-db/homestead/internal/redis/command"
+	"github.com/homestead-db/homestead/internal/redis/inbound"
 	"github.com/homestead-db/homestead/internal/redis/outbound"
 	"github.com/homestead-db/homestead/internal/redis/redirect"
 	"github.com/homestead-db/homestead/internal/redis/resp"
@@ -17,10 +18,6 @@ import (
 )
 
 const (
-	// readBytes is the most that is read at once, outside a large request.
-	readBytes = 32 << 10
-	// idleInputBytes is the input buffer that a connection may keep while idle.
-	idleInputBytes = 4 << 10
 	// flushBytes of replies are sent without waiting for the end of their batch.
 	flushBytes = 64 << 10
 	// briefBytes are the most that one step handles on the node's loop.
@@ -53,7 +50,7 @@ type workspace struct {
 }
 
 var workspaces = sync.Pool{New: func() any {
-	w := &workspace{in: make([]byte, 0, readBytes)}
+	w := &workspace{in: make([]byte, 0, inbound.ReadBytes)}
 	w.batch = &w.ownBatch
 	return w
 }}
@@ -70,16 +67,10 @@ func (w *workspace) release() {
 // readRequests runs requests until no more have arrived, or the connection is stopped.
 func (c *conn) readRequests() {
 	for !c.stopped.Load() {
-		if c.backlog.deep || c.backlog.bytes > 0 {
+		if c.input.Deep || c.input.Bytes() > 0 {
 			c.noticeCut()
 		}
-		var buf []byte
-		if len(c.input) <= readBytes/2 {
-			buf = append(c.work.in, c.input...)
-		} else {
-			c.leaveLoop(len(c.input))
-			buf = c.growInput()
-		}
+		buf := c.inputBuffer()
 		c.late() // before the read, which then counts as one after the pause
 		resumedAt := c.lateness.resumedAt
 		n, err := c.receive(buf[len(buf):cap(buf)])
@@ -87,11 +78,11 @@ func (c *conn) readRequests() {
 			c.runInput(buf[:len(buf)+n])
 		}
 		switch blocked := errors.Is(err, poll.ErrWouldBlock); {
-		case err != nil && !blocked, c.backlog.bytes > 0 && c.socket.Failed(): // its client may be sending it all again
+		case err != nil && !blocked, c.input.Bytes() > 0 && c.socket.Failed(): // its client may be sending it all again
 			c.stopReading()
-		case blocked && c.backlog.bytes == 0:
+		case blocked && c.input.Bytes() == 0:
 			c.catchUp(resumedAt)
-			if r := c.routing; r != nil && r.skipped.Has(r.readBytes) && len(c.input)+c.socket.Unread() == 0 {
+			if r := c.routing; r != nil && r.skipped.Has(r.readBytes) && len(c.input.Partial)+c.socket.Unread() == 0 {
 				r.skipped = redirect.Skipped{} // as its client is held up no more
 			}
 			return
@@ -102,29 +93,15 @@ func (c *conn) readRequests() {
 	}
 }
 
-// read fills buf with the input behind the backlog. It returns an error unless buf is full.
-func (c *conn) read(buf []byte) (n int, err error) {
-	for size := 0; n < len(buf) && err == nil; n += size {
-		if c.secure == nil {
-			size, err = c.socket.Read(buf[n:])
-		} else {
-			size, err = c.secure.Read(buf[n:])
-		}
+// inputBuffer returns the start of an incomplete request, if there is one, with room behind it.
+func (c *conn) inputBuffer() []byte {
+	if !c.input.Large() {
+		return append(c.work.in, c.input.Partial...)
 	}
-	if c.arrive(n); c.routing != nil {
-		c.routing.readBytes, c.routing.readsOn = c.routing.readBytes+uint64(n), err == nil
+	if c.leaveLoop(len(c.input.Partial)); c.input.Grow() {
+		c.settle()
 	}
-	return n, err
-}
-
-// growInput returns the connection's own buffer with room for more.
-func (c *conn) growInput() []byte {
-	if len(c.input) < cap(c.input) {
-		return c.input
-	}
-	c.input = slices.Grow(c.input, max(len(c.input), idleInputBytes))
-	c.settle()
-	return c.input
+	return c.input.Partial
 }
 
 // runInput runs the whole requests in buf, and keeps the rest for later.
@@ -145,7 +122,9 @@ func (c *conn) runInput(buf []byte) {
 	c.server.activity.Take(&c.work.tally, c.id)
 	c.work.ran = 0
 	c.parser.Release()
-	c.keepInput(buf)
+	if c.input.Keep(buf); len(buf) > 0 || c.skipper != nil {
+		c.midRequest.Store(true)
+	}
 }
 
 // runAlone runs or skips the first request in buf, if that is whole, and returns its size.
@@ -175,7 +154,7 @@ func (c *conn) count(size int) {
 		c.midRequest.Store(false)
 		c.dawdling.Store(false)
 	}
-	if c.backlog.ran(size); c.routing != nil {
+	if c.input.Ran(size); c.routing != nil {
 		c.routing.took(size)
 	}
 }
@@ -249,18 +228,4 @@ func (c *conn) skip(buf []byte) (rest []byte, size int) {
 	}
 	c.skipper = nil
 	return buf, size
-}
-
-func (c *conn) keepInput(rest []byte) {
-	switch {
-	case len(rest) > 0 && len(c.input) > 0 && &rest[0] == &c.input[0]: // read in place
-		c.input = rest
-	case cap(c.input) > idleInputBytes && len(rest) < cap(c.input)/4:
-		c.input = append([]byte(nil), rest...)
-	default:
-		c.input = append(c.input[:0], rest...)
-	}
-	if len(rest) > 0 || c.skipper != nil {
-		c.midRequest.Store(true)
-	}
 }

@@ -62,7 +62,7 @@ func (r *rig) awaitBacklog(count int, meanwhile func(*conn)) (started []*call.Ca
 	eventually(r.t, "the batch waits", func() bool {
 		for _, c := range r.connections() {
 			c.mu.Lock()
-			if c.backlog.busyBytes >= count*len("*2\r\n$4\r\nINCR\r\n$1\r\nk\r\n") && c.output.Places() > 0 {
+			if c.input.BusyBytes >= count*len("*2\r\n$4\r\nINCR\r\n$1\r\nk\r\n") && c.output.Places() > 0 {
 				meanwhile(c)
 				r.backend.locked(func() { started, r.backend.held, r.backend.holding = r.backend.held, nil, false })
 			}

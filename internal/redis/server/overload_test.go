@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/homestead-db/homestead/internal/core/call"
+	"github.com/homestead-db/homestead/internal/redis/inbound"
 	"github.com/homestead-db/homestead/internal/redis/outbound"
 	"github.com/homestead-db/homestead/internal/redis/resp"
 	"github.com/homestead-db/homestead/internal/sys/poll"
@@ -99,60 +100,6 @@ func TestLiveTrafficIsShed(t *testing.T) {
 	p.expectRefusals(users)
 }
 
-func TestOnlyLiveTrafficCountsAsAFlood(t *testing.T) {
-	const step = 10 * time.Millisecond
-	for _, client := range []struct {
-		name         string
-		bytesPerStep int
-		sendsFor     time.Duration
-		shed         bool
-	}{
-		{"a batch", minAheadBytes / 4, 2 * step, false},
-		{"a stream", minAheadBytes / 8, time.Hour, false},
-		{"live traffic", 100, time.Hour, true},
-		{"live traffic that fills the backlog in the end", minAheadBytes / 80, time.Hour, true},
-	} {
-		var b backlog
-		now := time.Duration(0)
-		for ; now < 5*time.Second; now += step {
-			if b.bytes >= b.limit() { // a little is served
-				b.bytes -= len(b.arrivals.Pop().bytes)
-			}
-			if now < client.sendsFor {
-				b.add(make([]byte, client.bytesPerStep), now)
-			}
-			b.judge(b.bytes >= b.limit(), now)
-		}
-		if b.stale(now) != client.shed {
-			t.Errorf("%s: shed is %v", client.name, !client.shed)
-		}
-	}
-}
-
-func TestABatchOnASlowLinkIsNoFlood(t *testing.T) {
-	const step, packetBytes = 10 * time.Millisecond, 1448
-	request := "*3\r\n$3\r\nSET\r\n$4\r\nuser\r\n$8\r\nsomewhat\r\n"
-	sent := []byte(strings.Repeat(request, 20_000))
-	for name, c := range map[string]struct {
-		bytesPerStep int
-		shed         bool
-	}{
-		"a batch, in packets": {packetBytes, false},
-		"live traffic":        {packetBytes / len(request) * len(request), true},
-	} {
-		var b backlog
-		now, rest := time.Duration(0), sent
-		for ; now < 3*floodTime; now, rest = now+step, rest[c.bytesPerStep:] {
-			b.add(rest[:c.bytesPerStep], now)
-			b.paused(new(conn).ragged(rest[c.bytesPerStep-1]))
-			b.judge(false, now)
-		}
-		if b.stale(now) != c.shed {
-			t.Errorf("%s: shed is %v", name, !c.shed)
-		}
-	}
-}
-
 // judgeLate has a connection read ahead once, as if its running request had long been waiting.
 func judgeLate(r *rig, library, input string) (shed bool) {
 	p := r.dial()
@@ -164,9 +111,12 @@ func judgeLate(r *rig, library, input string) (shed bool) {
 	p.sendRaw(input)
 	eventually(r.t, "it has arrived", func() bool { return c.socket.Unread() == len(input) })
 	c.socket.Recheck()
-	c.backlog.meanBytes, c.backlog.arrived = 4000, c.now-2*floodTime
+	for range 1000 {
+		c.input.Ran(4000)
+	}
+	c.input.Arrived = c.now - 2*inbound.FloodTime
 	c.readAhead()
-	return c.backlog.shedding(c.now)
+	return c.input.Shedding(c.now)
 }
 
 func TestABatchIsNoFloodForEndingWhereRequestsDo(t *testing.T) {
@@ -177,25 +127,12 @@ func TestABatchIsNoFloodForEndingWhereRequestsDo(t *testing.T) {
 	}{
 		"live traffic":                     {"unknown", 100, true},
 		"a library that sends none":        {"redis-py", 100, false},
-		"more than a busy node gets round": {"unknown", readBytes/len("GET ab\r\n") + 100, false},
+		"more than a busy node gets round": {"unknown", inbound.ReadBytes/len("GET ab\r\n") + 100, false},
 	} {
-		r := startRig(t, func(_ *Options, l *limits) { l.turnBytes = readBytes })
+		r := startRig(t, func(_ *Options, l *limits) { l.turnBytes = inbound.ReadBytes })
 		if shed := judgeLate(r, c.library, strings.Repeat("GET ab\r\n", c.requests)); shed != c.shed {
 			t.Errorf("%s: shed is %v", name, shed)
 		}
-	}
-}
-
-// Its backlog would be full at once, and it would pass for a stream, which is never shed.
-func TestAGreetingDoesNotSizeABacklog(t *testing.T) {
-	const greeting, request = 14, 200
-	var b backlog
-	b.ran(greeting)
-	for range 20 {
-		b.ran(request)
-	}
-	if held := b.limit() / request; held < aheadRequests*9/10 {
-		t.Errorf("it holds %d requests", held)
 	}
 }
 
@@ -210,11 +147,11 @@ func TestABatchThatTricklesInLeavesRoomForOthers(t *testing.T) {
 			sent += len(resp.AppendCommand(nil, strings.Fields(request)...))
 		}
 		p.send(requests...)
-		r.awaitConn("it is taken in", func(c *conn) bool { return c.backlog.busyBytes >= sent })
+		r.awaitConn("it is taken in", func(c *conn) bool { return c.input.BusyBytes >= sent })
 	}
 	trickle("INCR first")
 	for range echoes {
-		trickle("ECHO " + strings.Repeat("x", readBytes/(echoes-1)))
+		trickle("ECHO " + strings.Repeat("x", inbound.ReadBytes/(echoes-1)))
 	}
 	for from := 0; from < users; from += step {
 		trickle(increments(from, step)...)
@@ -229,20 +166,6 @@ func TestABatchThatTricklesInLeavesRoomForOthers(t *testing.T) {
 	r.backend.release()
 	for range 1 + echoes + users {
 		p.expect("…")
-	}
-}
-
-func TestARunOfShortRequestsDoesNotShrinkTheBacklog(t *testing.T) {
-	var b backlog
-	for range 1000 {
-		b.ran(200)
-	}
-	usual := b.limit()
-	for range 20 {
-		b.ran(30)
-	}
-	if usual != 200*aheadRequests || b.limit() < usual*9/10 {
-		t.Errorf("the limit went from %d to %d", usual, b.limit())
 	}
 }
 
@@ -369,19 +292,4 @@ func TestAHandshakeSeesThatItsClientHasLeft(t *testing.T) {
 	}
 	must(t, client.Close())
 	eventually(t, "the client is seen to have left", c.departed)
-}
-
-func TestOnlyLiveTrafficThatLagsGetsLongerTurns(t *testing.T) {
-	overtime := func(lag time.Duration, wrote, stream bool) time.Duration {
-		c := &conn{backlog: backlog{stream: stream}}
-		c.wrote.Store(wrote)
-		c.backlog.add([]byte("PING\r\n"), lag)
-		return c.overtime()
-	}
-	if overtime(0, false, false) != 0 || overtime(time.Second, false, true) != 0 {
-		t.Error("a batch or a stream holds others up")
-	}
-	if reader, writer := overtime(time.Second, false, false), overtime(time.Second, true, false); reader != readersOvertime || writer != writersOvertime {
-		t.Errorf("a reader gets %v, and a writer %v", reader, writer)
-	}
 }

@@ -89,14 +89,14 @@ func (c *conn) situation(began, now time.Duration) library.Situation {
 	if delivered := c.socket.Delivered(); delivered != p.delivered {
 		p.delivered, p.movedAt = delivered, now
 	}
-	if c.midRequest.Load() || c.backlog.seatedInBulk(now) {
+	if c.midRequest.Load() || c.input.SeatedInBulk(now) {
 		p.batchAt = now
 	}
 	return library.Situation{
 		Traits: c.identity.Load().traits, Wrote: c.wrote.Load(), Running: running, Leaves: c.leavesByRedirect(),
 		AtRest: !running && c.tx == nil && !c.midRequest.Load() && c.output.Places() == 0 &&
 			c.output.Waiting() == 0 && c.socket.Unread() == 0 && c.socket.Undelivered() == 0,
-		LastedFor: now - began, SilentFor: now - c.backlog.newestAt, StuckFor: now - max(began, p.movedAt, c.backlog.newestAt),
+		LastedFor: now - began, SilentFor: now - c.input.NewestAt, StuckFor: now - max(began, p.movedAt, c.input.NewestAt),
 		UnbatchedFor: now - p.batchAt,
 	}
 }

@@ -29,7 +29,7 @@ func (c *conn) mayPutOff(now time.Duration) bool {
 
 // loads reports whether the connection's latest input was a long pipeline, which a stop has yet to put off.
 func (c *conn) loads(now time.Duration) bool {
-	return c.mayPutOff(now) && c.backlog.busyBytes >= loadBytes && c.wrote.Load() && !c.parting.repeats
+	return c.mayPutOff(now) && c.input.BusyBytes >= loadBytes && c.wrote.Load() && !c.parting.repeats
 }
 
 // pollLoader is pollHolding for a held connection that loads. It lets that run its next pipeline, if one comes soon.
@@ -68,7 +68,7 @@ func (c *conn) putsOff(args [][]byte) bool {
 func (c *conn) endsPipeline() bool {
 	followed := func() bool { return c.waitingBytes() > 1 }
 	if !followed() {
-		c.awaitAtMost(c.backlog.newestAt+c.server.limits.passingTime-c.now, func() bool {
+		c.awaitAtMost(c.input.NewestAt+c.server.limits.passingTime-c.now, func() bool {
 			c.readAhead()
 			return followed()
 		})

@@ -66,7 +66,7 @@ func (s *stop) after(silence time.Duration) (closed bool) {
 	eventually(s.t, "it is idle", func() bool {
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		idle, now := c.work == nil && c.output.Places() == 0 && c.socket.Undelivered() == 0, c.backlog.newestAt+silence
+		idle, now := c.work == nil && c.output.Places() == 0 && c.socket.Undelivered() == 0, c.input.NewestAt+silence
 		if idle {
 			c.advanceParting(now-s.lastedFor, now)
 		}
@@ -105,7 +105,7 @@ func TestAStopNeverSplitsAPipelineHoweverSlowAndHalting(t *testing.T) {
 
 func TestAStopSplitsNoBatchForOpeningLikeIoredis(t *testing.T) {
 	for name, batch := range map[string]func(*conn, bool){
-		"that the node is behind with": func(c *conn, is bool) { c.backlog.deep = is },
+		"that the node is behind with": func(c *conn, is bool) { c.input.Deep = is },
 		"on a slow link":               func(c *conn, is bool) { c.midRequest.Store(is) },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -115,7 +115,7 @@ func TestAStopSplitsNoBatchForOpeningLikeIoredis(t *testing.T) {
 			defer c.mu.Unlock()
 			pollAt := func(lastedFor time.Duration, isBatch bool) (closed bool) {
 				batch(c, isBatch)
-				c.backlog.newestAt = began + lastedFor
+				c.input.NewestAt = began + lastedFor
 				c.advanceParting(began, began+lastedFor)
 				return c.stopped.Load()
 			}

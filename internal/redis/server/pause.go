@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/homestead-db/homestead/internal/redis/admission"
+	"github.com/homestead-db/homestead/internal/redis/inbound"
 	"github.com/homestead-db/homestead/internal/sys/poll"
 )
 
@@ -92,11 +93,11 @@ func (c *conn) lateCause() []byte {
 func (c *conn) late() bool {
 	l := &c.lateness
 	if at := c.server.resumedAt(c.now); at != l.resumedAt {
-		*l = lateness{resumedAt: at, noticedAt: max(at, c.now), behind: true, bytes: c.backlog.bytes}
+		*l = lateness{resumedAt: at, noticedAt: max(at, c.now), behind: true, bytes: c.input.Bytes()}
 		c.socket.Recheck()
 		c.task.Wake()
 	}
-	return l.behind || l.bytes >= readBytes && c.now < l.noticedAt+refillTime
+	return l.behind || l.bytes >= inbound.ReadBytes && c.now < l.noticedAt+refillTime
 }
 
 // arrive notes input from the socket.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/homestead-db/homestead/internal/core/call"
+	"github.com/homestead-db/homestead/internal/redis/inbound"
 	"github.com/homestead-db/homestead/internal/sys/poll"
 )
 
@@ -128,7 +129,7 @@ func TestAFullSocketGetsItsTimeToRefillFromWhenItIsReadAgain(t *testing.T) {
 	c.now = poll.Now()
 	noticed := c.now - refillTime
 	r.pulse.resumed.Store(int64(noticed))
-	c.arrive(readBytes)
+	c.arrive(inbound.ReadBytes)
 	if c.catchUp(noticed); !c.late() {
 		t.Error("what its client had yet to send would run")
 	}

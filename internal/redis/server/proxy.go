@@ -105,7 +105,7 @@ func (c *conn) passOn() {
 		if c.flush(); p.awaited.Load() > 0 { // a flush may use up the wake-up
 			c.sleep()
 		}
-		if c.backlog.deep || c.now-c.backlog.arrived > unreadTime {
+		if c.input.Deep || c.now-c.input.Arrived > unreadTime {
 			c.readAhead()
 		}
 	}

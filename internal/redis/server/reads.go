@@ -21,7 +21,7 @@ func (c *conn) tryRead(s shape) bool {
 	answered := c.server.options.Backend.TryRead(k)
 	switch k.Brief = false; {
 	case !answered:
-		return k.Expensive && !c.backlog.stale(c.now) && c.tryExpensiveRead(s)
+		return k.Expensive && !c.input.Stale(c.now) && c.tryExpensiveRead(s)
 	case c.server.budget.Refuses(len(k.Reply) - start):
 		k.Result = c.server.overBudget()
 	case plain && !c.staysOn(s.slot, k.Branch):
@@ -48,8 +48,8 @@ type expensiveRead struct {
 
 // tryExpensiveRead waits for the backend to give the read a turn, and charges its reply at once.
 func (c *conn) tryExpensiveRead(s shape) (answered bool) {
-	w, b := c.work, &c.backlog
-	k, arrived, since := &w.call, b.arrived, max(c.since(), poll.Now()-c.server.limits.roomTimeout)
+	w, b := c.work, &c.input
+	k, arrived, since := &w.call, b.Arrived, max(c.since(), poll.Now()-c.server.limits.roomTimeout)
 	k.Reply, k.Expensive = nil, false
 	c.leaveLoop(k.Program.Size())
 	c.flush()
@@ -69,7 +69,7 @@ func (c *conn) tryExpensiveRead(s shape) (answered bool) {
 		c.noteWait(w.spec, k, now-since)
 		c.refuse(s, []byte(call.TooExpensive))
 	default: // so it is submitted, with what is left of its time
-		b.arrived, k.Waited = arrived, now-since
+		b.Arrived, k.Waited = arrived, now-since
 		return false
 	}
 	c.flush()

@@ -65,7 +65,7 @@ func (c *conn) awaitRoom() {
 	if c.flush(); c.mayGoOn() {
 		return
 	}
-	defer c.wakeAt(c.backlog.arrived + c.server.limits.roomTimeout).Stop()
+	defer c.wakeAt(c.input.Arrived + c.server.limits.roomTimeout).Stop()
 	if c.await(func() bool { return c.withinShare() || c.passes() }); c.mayGoOn() {
 		return
 	}

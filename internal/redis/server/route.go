@@ -200,7 +200,7 @@ func (c *conn) route(spec *command.Spec, args [][]byte) error {
 }
 
 func (c *conn) routeSlot(slot topology.Slot, name []byte, spec *command.Spec, args [][]byte, watches bool) error {
-	defer c.countWaits(c.backlog.arrived, c.backlog.excused)
+	defer c.countWaits(c.input.Arrived, c.input.Excused)
 	if c.setRouteDeadline(); !c.isPrimary(slot) {
 		c.routing.strays++
 	}
@@ -259,14 +259,14 @@ func (c *conn) routeAwaited(slot topology.Slot, watches bool) error {
 // setRouteDeadline bounds the waits of the request in hand. A bulk load is slowed instead, for as long as a drain can take.
 func (c *conn) setRouteDeadline() {
 	r, l := c.routing, &c.server.limits
-	if r.deadline = max(c.since()+l.maxWaitTime, c.now+l.passingTime); c.has(library.Waits) && c.backlog.seatedInBulk(c.now) {
+	if r.deadline = max(c.since()+l.maxWaitTime, c.now+l.passingTime); c.has(library.Waits) && c.input.SeatedInBulk(c.now) {
 		r.deadline += l.maxDrainTime + callTime
 	}
 }
 
 // countWaits has the waits since those times were read count against the request in hand, and those behind it.
 func (c *conn) countWaits(arrived, excused time.Duration) {
-	c.backlog.arrived, c.backlog.excused = arrived, excused
+	c.input.Arrived, c.input.Excused = arrived, excused
 }
 
 // routeWatch lets a transaction begin only where every map will send the rest of it.
@@ -381,7 +381,7 @@ func (c *conn) redirectIfAlone(slot topology.Slot, name []byte, words [][]byte, 
 	if _, ok := c.elsewhere(slot); !ok || c.now < r.tryAt {
 		return nil
 	}
-	unpipelined := c.work.ran == 1 && len(c.input)+len(c.work.batch.behind) == 0
+	unpipelined := c.work.ran == 1 && len(c.input.Partial)+len(c.work.batch.behind) == 0
 	leaves := c.leavesByRedirect() && (unpipelined || c.has(library.ResendsFromPipelines))
 	// A drain may mean that the client has turned already, and has sent later requests to the other node.
 	drained := func() bool { return r.begunBytes < r.drainedBytes }
@@ -433,7 +433,7 @@ func mayWrite(args [][]byte) bool {
 // so of all requests up to there, or a pipeline would take the square of its length.
 func (c *conn) mayFollow(name []byte) bool {
 	r := c.routing
-	if r.ranBytes < r.followedBytes || c.backlog.bytes > maxSearchedBytes {
+	if r.ranBytes < r.followedBytes || c.input.Bytes() > maxSearchedBytes {
 		return true
 	}
 	offset := r.ranBytes
@@ -448,8 +448,8 @@ func (c *conn) mayFollow(name []byte) bool {
 	if foundIn(c.work.batch.behind) {
 		return true
 	}
-	for _, a := range c.backlog.arrivals.All() {
-		if foundIn(a.bytes) {
+	for piece := range c.input.Unread() {
+		if foundIn(piece) {
 			return true
 		}
 	}
@@ -461,12 +461,12 @@ func (c *conn) mayFollow(name []byte) bool {
 // inputBehind returns what has been read behind the running request, unless that is too much.
 func (c *conn) inputBehind() (input []byte, known bool) {
 	b := c.work.batch
-	if c.backlog.bytes > maxSearchedBytes {
+	if c.input.Bytes() > maxSearchedBytes {
 		return nil, false
 	}
 	input = b.behind[:len(b.behind):len(b.behind)]
-	for _, a := range c.backlog.arrivals.All() {
-		input = append(input, a.bytes...)
+	for piece := range c.input.Unread() {
+		input = append(input, piece...)
 	}
 	return input, true
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/homestead-db/homestead/internal/base/partition"
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/redis/command"
+	"github.com/homestead-db/homestead/internal/redis/inbound"
 	"github.com/homestead-db/homestead/internal/redis/library"
 	"github.com/homestead-db/homestead/internal/redis/redirect"
 	"github.com/homestead-db/homestead/internal/redis/resp"
@@ -81,10 +82,10 @@ func (d *drain) ended(lasted time.Duration) bool {
 func (d *drain) followInput(lasted time.Duration, giveUp bool) bool {
 	r, unread := d.routing, d.socket.Unread()
 	if d.heldUp {
-		d.bytes, d.heldUp = r.readBytes+uint64(unread), unread >= readBytes || r.readsOn || d.backlog.stream
+		d.bytes, d.heldUp = r.readBytes+uint64(unread), unread >= inbound.ReadBytes || r.readsOn || d.input.Stream
 		r.drainedBytes = d.bytes
 	}
-	if r.finished || r.begunBytes >= d.bytes || d.work == nil && (r.readBytes >= d.bytes || unread == 0) && d.backlog.bytes+len(d.input) == 0 {
+	if r.finished || r.begunBytes >= d.bytes || d.work == nil && (r.readBytes >= d.bytes || unread == 0) && d.input.Bytes()+len(d.input.Partial) == 0 {
 		return true
 	}
 	if held := d.server.turns.redirects.Advance(r.heldBy, topology.Away, poll.Now()); redirect.KeepsPlace(held) {
@@ -104,9 +105,9 @@ func (d *drain) followInput(lasted time.Duration, giveUp bool) bool {
 	case giveUp:
 	case lasted < searchTime:
 		return false
-	case d.work != nil && d.work.batch.behind != nil && !d.heldUp && (r.readBytes >= d.bytes || unread == 0) && d.backlog.bytes <= maxSearchedBytes:
+	case d.work != nil && d.work.batch.behind != nil && !d.heldUp && (r.readBytes >= d.bytes || unread == 0) && d.input.Bytes() <= maxSearchedBytes:
 		from = d.search()
-	case lasted >= d.server.limits.passingTime && r.strays == d.strays && d.isPrimary(r.slot) && (d.heldUp || d.backlog.bytes > maxSearchedBytes):
+	case lasted >= d.server.limits.passingTime && r.strays == d.strays && d.isPrimary(r.slot) && (d.heldUp || d.input.Bytes() > maxSearchedBytes):
 		// A load that keeps to this node's slots loses nothing by being skipped.
 	default:
 		d.task.Wake()

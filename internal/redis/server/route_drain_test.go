@@ -1,6 +1,8 @@
 package server
 
 import (
+	"bytes"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -72,8 +74,7 @@ func TestAWriteBehindMoreThanADrainSearchesIsRefused(t *testing.T) {
 	}
 	p.send("SET c first")
 	r.awaitConn("it has read everything", func(c *conn) bool {
-		last := c.backlog.arrivals.Back()
-		return last != nil && strings.HasSuffix(string(last.bytes), "first\r\n")
+		return bytes.HasSuffix(bytes.Join(slices.Collect(c.input.Unread()), nil), []byte("first\r\n"))
 	})
 	r.Drain()
 	r.anyKey.dialNamed("go-redis").play("SET c second -> OK") // as the new primary now would
@@ -105,7 +106,7 @@ func TestAWriteThatADrainHasNoTimeForIsRefused(t *testing.T) {
 	r, p := startDrainedRig(t, 0)
 	_, err := p.Write([]byte("*2\r\n$4\r\nINCR\r\n"))
 	must(t, err)
-	r.awaitConn("it has the start", func(c *conn) bool { return len(c.input) > 0 })
+	r.awaitConn("it has the start", func(c *conn) bool { return len(c.input.Partial) > 0 })
 	r.Drain()
 	_, err = p.Write([]byte("$1\r\nc\r\n"))
 	must(t, err)
@@ -160,7 +161,7 @@ func testBacklog(t *testing.T, atOnce int) {
 	first := r.backend.take(t, 1)
 	if atOnce < len(requests) {
 		p.send(requests[atOnce:]...)
-		r.awaitConn("it has arrived", func(c *conn) bool { return c.socket.Unread()+c.backlog.bytes > 0 })
+		r.awaitConn("it has arrived", func(c *conn) bool { return c.socket.Unread()+c.input.Bytes() > 0 })
 	}
 	defer p.expect("1", "…", "1")
 	defer r.backend.answer(first)
@@ -189,7 +190,7 @@ func TestALoadOnANodesOwnSlotsHoldsUpNoDrain(t *testing.T) {
 	first := r.backend.take(t, 1)
 	defer p.expect("1", "…", "2")
 	defer r.backend.answer(first)
-	r.awaitConn("it is taken for a stream", func(c *conn) bool { c.backlog.stream = true; return true })
+	r.awaitConn("it is taken for a stream", func(c *conn) bool { c.input.Stream = true; return true })
 	r.awaitDrain(t)
 }
 
@@ -202,7 +203,7 @@ func TestALargeBacklogForMovedSlotsHoldsUpNoDrain(t *testing.T) {
 	r.backend.hold()
 	r.backend.answer(first)
 	defer r.resume()
-	r.awaitConn("it is taken for a stream", func(c *conn) bool { c.backlog.stream = true; return c.output.Places() == 0 })
+	r.awaitConn("it is taken for a stream", func(c *conn) bool { c.input.Stream = true; return c.output.Places() == 0 })
 	began := time.Now()
 	r.Drain()
 	knownbug.Expect(t, "cluster-port-waits-without-a-deadline", func(t testing.TB) {

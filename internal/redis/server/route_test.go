@@ -159,7 +159,7 @@ func TestARedirectWaitsForWhatIsStillComing(t *testing.T) {
 	first := r.backend.take(t, 1)
 	r.backend.hold()
 	p.send("INCR c")
-	r.awaitConn("it has arrived", func(c *conn) bool { return c.socket.Unread()+c.backlog.bytes > 0 })
+	r.awaitConn("it has arrived", func(c *conn) bool { return c.socket.Unread()+c.input.Bytes() > 0 })
 	r.backend.answer(first)
 	r.backend.answer(r.backend.take(t, 2))
 	p.expect("1", "1", "2")
@@ -287,7 +287,7 @@ func TestASlotMapIsEncodedOnceForEachLayout(t *testing.T) {
 func TestAPipelineIsSearchedOnlyOnceForWhatFollows(t *testing.T) {
 	c := &conn{routing: new(routing), work: borrowWorkspace()}
 	for _, input := range []string{"INCR a", "nn INCR bob"} {
-		c.backlog.add([]byte(input), 0)
+		c.input.Add([]byte(input), 0)
 	}
 	if !c.mayFollow([]byte("ann")) {
 		t.Error("a name that two arrivals share is missed")

@@ -226,7 +226,7 @@ func (c *conn) awaitDrains(requests []topology.Redirect) bool {
 	return c.awaitReport(report)
 }
 
-func (c *conn) waitingBytes() int { return 1 + len(c.work.batch.behind) + c.backlog.bytes }
+func (c *conn) waitingBytes() int { return 1 + len(c.work.batch.behind) + c.input.Bytes() }
 
 func (c *conn) awaitReport(report *drainReport) (came bool) {
 	r := c.routing
@@ -267,7 +267,7 @@ func (c *conn) takePlace(id uint64) error {
 // leavePlace follows a redirected request, and lets those run that were sent behind it to the old primary.
 func (c *conn) leavePlace() {
 	r := c.routing
-	defer c.countWaits(c.backlog.arrived, c.backlog.excused)
+	defer c.countWaits(c.input.Arrived, c.input.Excused)
 	c.awaitCalls()
 	answered := topology.Redirect{ID: r.resent, State: topology.Answered}
 	c.server.Advance(answered)

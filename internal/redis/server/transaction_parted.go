@@ -72,7 +72,7 @@ func (c *conn) announceWatch(keys [][]byte) error {
 		return nil
 	}
 	key, first := c.watchKey(c.tx.partition), redirect.Digest(keys)|1
-	w.heardAt.Store(int64(c.backlog.arrived))
+	w.heardAt.Store(int64(c.input.Arrived))
 	w.id, w.tx = c.server.watches.Open(watches.Watch{
 		Key: key, First: first, Roams: c.routing != nil && c.has(library.ForgetsWatches),
 		Abandoned: func() bool { return c.socket.HungUp() || c.departed() },
@@ -158,7 +158,7 @@ func (c *conn) loseWatch() {
 func (c *conn) followWatch(spec *command.Spec) {
 	w := &c.watching
 	if w.id != 0 {
-		w.heardAt.Store(int64(c.backlog.arrived))
+		w.heardAt.Store(int64(c.input.Arrived))
 	}
 	w.transacted = w.transacted || spec != nil && spec.Name == "exec"
 	switch {

@@ -42,7 +42,7 @@ func TestTheWaitForAWatchCountsAgainstTheRequestsBehindIt(t *testing.T) {
 		watch, c := r.backend.take(t, 1), r.connections()[0]
 		eventually(t, "EXEC waits", c.suspended.Load)
 		c.mu.Lock()
-		c.backlog.arrived -= wait
+		c.input.Arrived -= wait
 		c.mu.Unlock()
 		r.backend.hold()
 		r.backend.answer(watch)
