@@ -6,9 +6,12 @@ This index is generated from the files' titles, by `go test ./test/manual -updat
 
 ## Decisions
 
+- [An emulated disk for each node](decisions/a-disk-for-each-node.md)
+- [A floor for the running format](decisions/a-floor-for-formats.md)
 - [Adding and removing regions](decisions/adding-and-removing-regions.md)
 - [Admission by cost](decisions/admission-by-cost.md)
 - [Admission: one window at the socket](decisions/admission.md)
+- [Another cluster's backup only adds users](decisions/another-clusters-backup-only-adds.md)
 - [Backups without a stop](decisions/backups.md)
 - [Disks that fail as real ones do](decisions/bad-disks.md)
 - [Bad links, slow partners, and a write's tail](decisions/bad-links-and-slow-partners.md)
@@ -108,6 +111,7 @@ This index is generated from the files' titles, by `go test ./test/manual -updat
 - [Streams and blocking reads](decisions/streams-and-blocking.md)
 - [A node's threads](decisions/threads.md)
 - [Timers and thresholds](decisions/timers.md)
+- [Splitting the wait of the slowest writes](decisions/tracing-whole-writes.md)
 - [Twins: one holder for each name](decisions/twins.md)
 - [Give caches half of a large machine](decisions/warm-followers.md)
 - [Warnings that stood in for a safe default](decisions/warnings-and-defaults.md)
@@ -210,6 +214,7 @@ This index is generated from the files' titles, by `go test ./test/manual -updat
 - [A node without its share took the backup onto its own disk](bugs/backups/unmounted-share-takes-the-backup.md)
 - [An upgrade from v0.3.0 ate a backup, or deleted the store](bugs/backups/upgrades-and-backups.md)
 - [`backup verify` took pruning for damage](bugs/backups/verify-takes-pruning-for-damage.md)
+- [A whole restore took a cluster that had been in use](bugs/backups/whole-restore-into-a-used-cluster.md)
 - [A group that was younger than restored folders got no `GAP`](bugs/backups/young-group-misses-restored-folders.md)
 
 ## Bugs: buckets
@@ -258,6 +263,7 @@ This index is generated from the files' titles, by `go test ./test/manual -updat
 - [Some cluster clients keep to a node that is gone](bugs/clients/clients-keep-to-a-dead-node.md)
 - [A cluster client's `DEL a b` erased the write behind it](bugs/clients/cluster-clients-lose-their-order.md)
 - [Node.js cluster clients waited for other nodes without a deadline](bugs/clients/cluster-port-waits-without-a-deadline.md)
+- [A cluster client's scan gave each key once for each node](bugs/clients/cluster-scan-repeats-keys.md)
 - [A cut went unnoticed until the next read](bugs/clients/cut-off-batch-goes-unnoticed.md)
 - [The batch of a client that was cut off ran over its later writes](bugs/clients/cut-off-batch-runs-late.md)
 - [A cut-off batch of dear requests ran over later writes](bugs/clients/cut-off-costly-batch-runs-late.md)
@@ -270,6 +276,7 @@ This index is generated from the files' titles, by `go test ./test/manual -updat
 - [A frozen disk hung a redis-py batch, which then ran late](bugs/clients/frozen-disk-hangs-a-batch.md)
 - [While a node's buffers were full, go-redis sent a pipeline twice](bugs/clients/full-buffers-repeat-a-pipeline.md)
 - [Full-duplex go-redis is cut off if its requests are of one size (open)](bugs/clients/full-duplex-writers-are-cut-off.md)
+- [A gateway ran a transaction whose WATCH was at a node that it could not hear](bugs/clients/gateway-misses-a-nodes-lost-watch.md)
 - [A gateway that was upgraded first told no node of a `WATCH`](bugs/clients/gateway-remembers-an-old-release.md)
 - [A gateway stayed with a cluster that its names had left](bugs/clients/gateway-stays-without-name-servers.md)
 - [The Go client took `NOSCRIPT` for a write's outcome](bugs/clients/go-client-ends-a-doubt-too-soon.md)
@@ -304,6 +311,7 @@ This index is generated from the files' titles, by `go test ./test/manual -updat
 - [A `WATCH` that was left in rueidis's pool had every other user's refused](bugs/clients/pooled-watch-strands-rueidis.md)
 - [A proxy hid dead connections](bugs/clients/proxies-hide-dead-connections.md)
 - [A client that was reading its replies was cut off, and the jobs that it had popped were gone](bugs/clients/reading-client-cut-off.md)
+- [Two of the manual's recipes lost data, and it overstated DBSIZE](bugs/clients/recipes-lose-data.md)
 - [With no fault, a request was refused as redirected behind later ones](bugs/clients/redirect-came-back-unnoticed.md)
 - [redis-py's sum of `DBSIZE` counted every key at each node](bugs/clients/redis-py-counts-keys-thrice.md)
 - [rueidis with `ConnLifetime` runs writes twice (open)](bugs/clients/rueidis-lifetime-repeats-writes.md)
@@ -428,6 +436,7 @@ This index is generated from the files' titles, by `go test ./test/manual -updat
 - [Without a note, a start on an empty folder let any snapshot pass](bugs/folders/empty-start-cleared-a-snapshot.md)
 - [One flipped bit in a machine's note let an old snapshot pass](bugs/folders/flipped-bit-in-a-note.md)
 - [One flipped bit in `identity` kept a node down](bugs/folders/flipped-bit-in-identity.md)
+- [A repeated `found` started used shards empty, on a folder from amid the founding](bugs/folders/folder-from-amid-a-founding.md)
 - [`found` drew a new id beside data](bugs/folders/found-beside-data.md)
 - [`found` made an empty cluster while the folders were only out of sight](bugs/folders/found-beside-misplaced-folders.md)
 - [`found` did not notice that the first node's file was outdated](bugs/folders/found-misses-an-outdated-file.md)
@@ -670,6 +679,7 @@ This index is generated from the files' titles, by `go test ./test/manual -updat
 - [Remnants keep a node's whole log](bugs/storage/remnants-pin-the-log.md)
 - [One batch of 52 kB made a node keep gigabytes of replies](bugs/storage/resent-writes-outgrew-memory.md)
 - [Restarts made a stranded log grow](bugs/storage/restarts-grew-a-stranded-log.md)
+- [Restarts used up `kept_log`](bugs/storage/restarts-used-up-kept-log.md)
 - [Damage in every replica is never mended (open)](bugs/storage/scattered-damage.md)
 - [One stall of the bucket made a backup unrestorable](bugs/storage/segment-replaced-by-another.md)
 - [The simulation's crash damaged the real log](bugs/storage/simulated-crash-left-damage.md)

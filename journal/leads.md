@@ -4,9 +4,7 @@ Models left these while testing or fixing. None has a script yet. "Seen" means t
 
 ## The core and folders
 
-- Seen once: rueidis's cluster client skipped a number between two confirmed `INCR`s, 6 s after two regions' power cut. A late `UNKNOWN` write would explain it. 414,000 unique pushes did not repeat it.
 - Seen once: with the disk of its note frozen, a node outlasted SIGTERM by 20 s.
-- After an order that gives up data, an open connection is told at its next read, but not in a write's own reply.
 - A node that returns to its first machine, and is killed within 250 ms of learning so, may take itself for a clone.
 - The rebuild of a damaged leader from another region has no model, and waits while a third region is down.
 - Never reproduced: [a write that survives only on an absent member](bugs/replication/outranked-tail.md), and [a peer that has lost its `holders` file](decisions/twins.md).
@@ -14,8 +12,6 @@ Models left these while testing or fixing. None has a script yet. "Seen" means t
 - Seen in v0.7.0: just after an order, status offered `declare-lost` of the only region with data. `HS.MOVE` at a gateway was refused twice in 76 SIGTERMs.
 - `addProcessors` leaves `GOMAXPROCS` raised, which may add throttling under a quota.
 - Seen once: seven `MULTI`s or `HS.DO`s were answered late beside bulk pipelines, on a crowded host.
-- A machine's note has no checksum, so one that has lost a shard's entry may vouch for any snapshot of that shard.
-- Seen once: after the founder's disk was lost amid a founding, a repeated `found` exited with 0 while status asked for `vouch`. A repeated one may also skip the `vouch` on stale folders from amid a founding.
 - Seen once: when `note-stamp` could not be saved on a full data disk, status also blamed the cache.
 - Not tried: shards of several GB, `WATCH` and blocked reads across an order, and clones whose note and data were imaged at different moments.
 - Seen once each: Pebble panicked on a failed sync. Passing `EIO` on every node of two regions left them waiting for an operator, though no disk had lost anything.
@@ -25,26 +21,20 @@ Models left these while testing or fixing. None has a script yet. "Seen" means t
 ## Regions and upgrades
 
 - `homestead nodes drain` exits if its node is silent for 3 s. The drain goes on.
-- In format 5, idle gateways may refuse bursts. A node that goes back to v0.6.0 and quickly forward again may count as moved.
 - Seen: `TestRegionCatchesUpOverSlowLinksWithoutWaste` takes 15.5 to 18 s by its seed, and allows 17.5, so any change may fail it.
 - Seen: `TestRegionsCellsTakeTurnsToCopy` fails in 9 of 57 seeds, as two cells copy over one link at once. Its own seed passes, but any change in the size of messages may fail it.
-- Without about 2 GiB to spare, a node leaves its older objects of history in the clear, and nothing reports that.
-- Seen: after a backup of format 7 is restored into format 6, nodes of v0.7.0 say that the `ONCE` id of a repeated `HS.SCAN` was used with other commands.
+- A new node among nodes in format 6 [still finishes that upgrade unasked](decisions/a-floor-for-formats.md), if a new gateway or an empty node joins too, or v0.8.0 is put back on its folder.
 
 ## Backups and imports
 
 - A restored copy that leaves out a standby node may dial the real one for its status.
 - Seen once, with stepped clocks: `backup create` named a moment 1 ms before the first that could be restored, so `restore --at` refused it.
 - An import without the `admin` right, into one shard and through its leader, dies with that node.
-- Through a gateway alone, a whole restore cannot see the `ONCE` ids of a cluster that `restore-folders` filled and that was then emptied.
-- An import does not store a promotion that it sees before its first write. After an expiry, a key that `--skip` left out may make a clean restart of the source look like a loss.
+- After an expiry, a key that `--skip` left out may make a clean restart of the source look like a loss.
 - Replacing every node drops the log that a stalled `[backup]` has yet to read.
-- `restore --other-cluster` from a backup of format 7 may miss a send that the target received under v0.7.0, if v0.7.0 filled the target by a whole restore.
-- A whole restore into an emptied cluster brings tombstones, which may hide users from that cluster's earlier backups. An erasure that an order gives up may hide that user's later writes from every restore.
-- A node that starts without the share of its `file://` history bucket takes its objects for lost, and puts new ones on the disk beneath the mount point.
-- A claim's late PUT after a reboot may pass for a clone's. A replaced dead node may stay listed, so that its objects are never swept. A resumed `export --at end` checks sends against the new ends.
-- A restore from another cluster with `--replace` keeps the keys of users who were erased there and never came back.
-- `restore --other-cluster` reports a user as erased since the moment, and exits with 0, if the target's tombstone is later than the backup's last or the backup has none, even if it came before the moment.
+- A cluster that never had a restore, and whose keys, `ONCE` ids and sends are all gone, passes for new. A whole restore from another cluster then [hides that one's erased users](bugs/backups/whole-restore-into-a-used-cluster.md) in its earlier backups, and says so.
+- Status does not see old versions in a bucket whose versioning is suspended, and `backup create` does not ask about versioning.
+- A claim's late PUT after a reboot may pass for a clone's. A replaced dead node may stay listed, so that its objects are never swept.
 - Seen: a backup had a gap of 0.2 s in its moments after most volumes were unmounted, and another after a full restart during an outage of S3.
 - Seen once: `homestead_purges_due` was still 1 on two nodes 150 s after an outage of the bucket and a wipe.
 - Seen: steps of clocks amid faults left holes of 4 to 11 s in the moments that a backup can restore.
@@ -66,15 +56,11 @@ Models left these while testing or fixing. None has a script yet. "Seen" means t
 - Seen: at most stops of its node, transactions of redis-py's asyncio client raised a `RuntimeError` about a lock, or could not connect. A map that is taken during a stop omits that node, so replacing the other two may strand any client.
 - Seen: at clean stops, ioredis's automatic pipelines failed ten requests for their "slots allocation group", and two of those had been applied.
 - Seen: at clean stops, redis-py's asyncio client twice raised `TypeError`, and once `RedisClusterException`. Its blocking one once could not connect during a rolling restart of two shards.
-- If a shard's order came before `finish-upgrade`, and a stream's shard later goes back to a snapshot from before it, the stream may pass over that shard's changes.
-- A tombstone from a fast clock that is told again after a gap may hide later writes from a feed. One stuck stream ends a replacement's wait for healthy feeds too.
+- One stuck stream ends a replacement's wait for healthy feeds too.
 - While a courier's scans fail, `sends_waiting` leaves out the sends that it cannot read.
-- A `WATCH` of go-redis or rueidis can get a pipeline's `MOVED`, which does not block its `EXEC`. If the lead then returns, a caller that ignored the error may run unguarded.
 - With one shard, maps flip between healthy nodes during an election, which may split redis-py's pipelines.
-- A keyless `EVAL_RO` that is refused gives rueidis `TRYAGAIN`, so it may be sent again out of order.
 - Seen: after cluster ports were turned on, an asyncio client that was not restarted kept a usual port as a primary, and counted keys twice.
 - Seen: over six clean stops, ioredis's cluster client got 1,357 `TRYAGAIN`s for blocking pops, and each stop took 12 s where 2 is usual.
-- Seen: Lua passes `0.00001234` to a command where Valkey passes `1.234e-5`, and `next(math)` is empty.
 - Seen: Lua's `string.format` differs from Valkey's for infinities, huge numbers and `-0.0`.
-- An `HS.ERASE` that is sent may fail the same sender's following sends with `ERASED`.
 - `XREAD BLOCK` with `+` on an empty stream may give only the last of several new entries, as it would if it had come after them.
+- An unknown library that routes each step of a transaction anew, and takes a new map after a `WATCH` that was passed on, would run unguarded. We know none.

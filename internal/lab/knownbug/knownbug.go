@@ -8,7 +8,7 @@ import (
 )
 
 // Expect runs a test that is expected to fail, and skips with its failure. The name is that of
-// the bug's file in the journal, without "bug-". The test has to fail every time: once it passes,
+// the bug's file under journal/bugs. The test has to fail every time: once it passes,
 // the bug is fixed, and the mark must go.
 func Expect(t *testing.T, name string, test func(t testing.TB)) {
 	t.Helper()
