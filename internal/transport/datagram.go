@@ -107,6 +107,14 @@ func (s *seal) nonceFor(h datagramHeader) []byte {
 	return s.nonce[:]
 }
 
+func (s *seal) datagramBytes(h datagramHeader) int {
+	bytes := datagramHeaderBytes + layoutOf(int(h.length)).shardBytes
+	if s.cipher != nil {
+		bytes += s.cipher.Overhead()
+	}
+	return bytes
+}
+
 func (s *seal) appendDatagram(b []byte, h datagramHeader, shard []byte) []byte {
 	b = h.append(slices.Grow(b, maxDatagramBytes))
 	if s.cipher == nil {

@@ -53,6 +53,9 @@ func sizeForDistance(fd int) {
 	}
 }
 
+// joinDatagrams lets one read return a run of datagrams from one sender, end to end.
+func joinDatagrams(fd int) { _ = unix.SetsockoptInt(fd, unix.IPPROTO_UDP, unix.UDP_GRO, 1) }
+
 // segmentBytes returns how much of the stream a full packet holds.
 func segmentBytes(fd int) int {
 	bytes, _ := unix.GetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_MAXSEG)

@@ -13,6 +13,7 @@ func giveUpAfter(int, time.Duration) {}
 func makeRoom(int)                   {}
 func tolerateLoss(int, bool)         {}
 func sizeForDistance(int)            {}
+func joinDatagrams(int)              {}
 
 func countPackets(int) packetCounts                       { return packetCounts{} }
 func segmentBytes(int) int                                { return 0 }
