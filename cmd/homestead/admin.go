@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -12,8 +11,6 @@ import (
 	"github.com/redis/go-redis/v9"
 	"github.com/redis/go-redis/v9/logging"
 	"github.com/spf13/cobra"
-
-	"github.com/homestead-db/homestead/internal/node/config"
 )
 
 const (
@@ -109,8 +106,8 @@ func newAdminCommand(verb string, cmd *cobra.Command) *cobra.Command {
 
 // An adminTarget is the node that an operator's command talks to.
 type adminTarget struct {
-	address, user, caFile string
-	useTLS                bool
+	address, user string
+	tlsFlags
 }
 
 func (a *adminTarget) addFlags(cmd *cobra.Command) {
@@ -118,8 +115,7 @@ func (a *adminTarget) addFlags(cmd *cobra.Command) {
 	flags.StringVar(&a.address, "addr", "", "a node's client address, as `host:port`")
 	cobra.CheckErr(cmd.MarkFlagRequired("addr"))
 	flags.StringVar(&a.user, "user", "", "the `name` of a user with the admin right; the password comes from $"+passwordVariable+", or else standard input")
-	flags.BoolVar(&a.useTLS, "tls", false, "use TLS, trusting the system's certificate authorities")
-	flags.StringVar(&a.caFile, "ca-file", "", "use TLS, trusting the authority in this `file`, such as the cluster's ca.pem")
+	a.bindTLS(cmd)
 }
 
 // credentialFlags returns those that were given, for another command.
@@ -127,12 +123,7 @@ func (a *adminTarget) credentialFlags() (words []string) {
 	if a.user != "" {
 		words = append(words, "--user", a.user)
 	}
-	if a.caFile != "" {
-		words = append(words, "--ca-file", a.caFile)
-	} else if a.useTLS {
-		words = append(words, "--tls")
-	}
-	return words
+	return append(words, a.words()...)
 }
 
 // ask sends HS.ADMIN, once, and returns its reply.
@@ -159,12 +150,7 @@ func (a *adminTarget) options(cmd *cobra.Command) (options redis.Options, err er
 			return options, err
 		}
 	}
-	if a.useTLS || a.caFile != "" {
-		options.TLSConfig = &tls.Config{MinVersion: tls.VersionTLS12}
-	}
-	if a.caFile != "" {
-		options.TLSConfig.RootCAs, err = config.ReadAuthorities(a.caFile)
-	}
+	options.TLSConfig, err = a.tlsConfig()
 	return options, err
 }
 

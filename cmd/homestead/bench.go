@@ -109,7 +109,7 @@ to stderr, and the last line of stdout is the report as JSON. The exit status is
 // apply turns the flags into options, and checks them before anything starts.
 func (f *benchFlags) apply(cmd *cobra.Command, o *bench.Options) (err error) {
 	given := cmd.Flags().Changed
-	for _, name := range []string{"gateway", "tls", "ca-file", "user", "password-file", "reuse", "part", "region", "external-faults"} {
+	for _, name := range []string{"gateway", "tls", "ca-file", "cert-file", "user", "password-file", "reuse", "part", "region", "external-faults"} {
 		if given(name) && f.cluster == "" {
 			return fmt.Errorf("--%s needs --cluster", name)
 		}

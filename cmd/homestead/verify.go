@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"crypto/rand"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -19,7 +18,6 @@ import (
 	"github.com/homestead-db/homestead/internal/lab/dev"
 	"github.com/homestead-db/homestead/internal/lab/history"
 	"github.com/homestead-db/homestead/internal/lab/verify"
-	"github.com/homestead-db/homestead/internal/node/config"
 )
 
 // verifyLoad holds the flags of the commands that load a cluster.
@@ -138,28 +136,6 @@ func verdict(cmd *cobra.Command, report *verify.Report) error {
 		return errors.New("verification failed")
 	}
 	return nil
-}
-
-// tlsFlags say whether a client uses TLS, and whom it trusts.
-type tlsFlags struct {
-	useTLS bool
-	caFile string
-}
-
-func (f *tlsFlags) bindTLS(cmd *cobra.Command) {
-	cmd.Flags().BoolVar(&f.useTLS, "tls", false, "use TLS, trusting the system's certificate authorities")
-	cmd.Flags().StringVar(&f.caFile, "ca-file", "", "use TLS, trusting the authority in this `file`, such as the cluster's ca.pem")
-}
-
-// tlsConfig returns nil for plain TCP.
-func (f *tlsFlags) tlsConfig() (settings *tls.Config, err error) {
-	if f.useTLS || f.caFile != "" {
-		settings = &tls.Config{}
-	}
-	if f.caFile != "" {
-		settings.RootCAs, err = config.ReadAuthorities(f.caFile)
-	}
-	return settings, err
 }
 
 // verifyAccess holds the flags that say how to reach a deployed cluster.

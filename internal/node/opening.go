@@ -99,7 +99,7 @@ func (n *node) serveOperators(ctx context.Context) error {
 	s, err := server.New(server.Options{
 		Cluster: p.Cluster, Self: p.Self, Backend: unopened{n}, Loop: reactor, TokenKey: p.TokenKey,
 		Users: n.credentials.Users, TLS: n.credentials.ClientTLS(), Version: n.version, Logger: n.logger,
-		Closed: "LOADING the node is opening its data",
+		Closed: "LOADING the node is opening its data", Audit: n.credentials.Audit,
 	})
 	if err != nil {
 		return err

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 
 	"github.com/homestead-db/homestead/internal/node/config"
+	"github.com/homestead-db/homestead/internal/redis/audit"
 	"github.com/homestead-db/homestead/internal/storage/marks"
 	"github.com/homestead-db/homestead/internal/sys/atomicfile"
 )
@@ -15,14 +16,18 @@ import (
 // container's root is often read-only, and a process meets some of these only much later.
 func CheckPaths(p *config.Process) error {
 	const remedy = "set XDG_CACHE_HOME to a folder that it can write"
-	if p.IsGateway() {
-		return nil
+	var problems []error
+	if p.AuditFile != "" {
+		problems = append(problems, explain(audit.Try(p.AuditFile), "it is the `audit_file`"))
 	}
-	problems := []error{
+	if p.IsGateway() {
+		return errors.Join(problems...)
+	}
+	problems = append(problems,
 		explain(atomicfile.Try(p.Dir), "it is the node's `dir`"),
 		explain(marks.Check(), "the node keeps its marks there, which tell a crash from an old disk"),
 		explain(marks.CheckNotes(p.Dir), "the node notes in its cache which folder it serves from: "+remedy+", outside `dir`"),
-	}
+	)
 	for _, part := range []string{storeFolder, logFolder} {
 		dir := filepath.Join(p.Dir, part)
 		problems = append(problems, cmp.Or(atomicfile.Try(dir), mayChangeAll(dir)))

@@ -8,6 +8,7 @@ import (
 	"path"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -35,11 +36,13 @@ type description struct {
 	Memory   string `toml:"memory"`
 	KeptLog  string `toml:"kept_log"`
 	HTTPHost string `toml:"http_host"`
+	// In AuditFile, {name} stands for each process's.
+	AuditFile string `toml:"audit_file"`
 	// ClusterPorts is true by default, unless the cluster has so far had none. Firewalls would not know of them.
 	ClusterPorts *bool `toml:"cluster_ports"`
 
 	// These name certificates from another authority, by their paths on the hosts.
-	ClientTLS *keyPair   `toml:"client_tls"`
+	ClientTLS *clientTLS `toml:"client_tls"`
 	PeerTLS   *mutualTLS `toml:"peer_tls"`
 
 	Kubernetes *kubernetes.Settings `toml:"kubernetes"`
@@ -113,6 +116,7 @@ type plannedProcess struct {
 func (d *description) plan(founded *topology.Cluster) (*plan, error) {
 	var p problems
 	p.require(d.Dir == "" || path.IsAbs(d.Dir), "dir must be an absolute path, not %q", d.Dir)
+	p.require(d.AuditFile == "" || path.IsAbs(d.AuditFile), "audit_file must be an absolute path, not %q", d.AuditFile)
 	if d.ClusterPorts == nil {
 		d.ClusterPorts = new(founded == nil || hasClusterPorts(founded))
 	}
@@ -300,7 +304,7 @@ func formerRoundTrip(founded *topology.Cluster, a, b int) float64 {
 
 func (d *description) processFile(m member, region string, gateway bool) File {
 	f := File{
-		ClusterFile: clusterFileName, TokenKeyFile: tokenKeyFileName, Users: d.Users,
+		ClusterFile: clusterFileName, TokenKeyFile: tokenKeyFileName, Users: d.Users, AuditFile: strings.ReplaceAll(d.AuditFile, "{name}", m.Name),
 		ClientListen: m.listen(clientPort), HTTPListen: m.address(cmp.Or(d.HTTPHost, "127.0.0.1"), httpPort),
 	}
 	if d.HTTPHost == "" && isLoopback(m.Host) {

@@ -36,7 +36,7 @@ func TestExpiryIsThatOfTheWholeChain(t *testing.T) {
 		if err := readTOML(own.resolve(FileName), &f); err != nil {
 			t.Fatal(err)
 		}
-		f.ClientTLS = &keyPair{"chain.pem", "leaf-key.pem"}
+		f.ClientTLS = &clientTLS{keyPair: keyPair{"chain.pem", "leaf-key.pem"}}
 		if os.WriteFile(own.resolve("chain.pem"), chain, 0o600) != nil || f.Write(own.resolve(FileName)) != nil {
 			t.Fatal("cannot write the files")
 		}

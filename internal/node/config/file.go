@@ -35,6 +35,7 @@ type File struct {
 	KeptLog string `toml:"kept_log,omitempty"`
 
 	HistoryBucket string `toml:"history_bucket,omitempty"`
+	AuditFile     string `toml:"audit_file,omitempty"`
 
 	ClientListen  string `toml:"client_listen,omitempty"`
 	ClusterListen string `toml:"cluster_listen,omitempty"`
@@ -42,7 +43,7 @@ type File struct {
 	HTTPListen    string `toml:"http_listen,omitempty"`
 
 	Gateway   *Gateway   `toml:"gateway,omitempty"`
-	ClientTLS *keyPair   `toml:"client_tls,omitempty"`
+	ClientTLS *clientTLS `toml:"client_tls,omitempty"`
 	PeerTLS   *mutualTLS `toml:"peer_tls,omitempty"`
 	Backup    *Backup    `toml:"backup,omitempty"`
 	Users     []user     `toml:"user,omitempty"`
@@ -58,6 +59,7 @@ type Gateway struct {
 type user struct {
 	Name           string    `toml:"name"`
 	Keys           *[]string `toml:"keys,omitempty"` // before what is required, so that no file that is cut short lacks only this
+	Erase          *bool     `toml:"erase,omitempty"`
 	Right          string    `toml:"right"`
 	PasswordHash   string    `toml:"password_hash,omitempty"`
 	PasswordHashes []string  `toml:"password_hashes,omitempty"`
@@ -95,7 +97,9 @@ func Load(path string) (*Process, error) {
 func (f *File) credentialFiles() []string {
 	names := []string{f.ClusterFile}
 	if t := f.ClientTLS; t != nil {
-		names = append(names, t.CertFile, t.KeyFile)
+		if names = append(names, t.CertFile, t.KeyFile); t.CAFile != "" {
+			names = append(names, t.CAFile)
+		}
 	}
 	if t := f.PeerTLS; t != nil {
 		names = append(names, t.CertFile, t.KeyFile, t.CAFile)
@@ -130,7 +134,7 @@ func (f *File) load(base folder) (*Process, error) {
 		return nil, err
 	}
 	p.checkMemory(process.MemoryBytes)
-	process.Dir, process.LinksFile = base.resolve(f.Dir), base.resolve(f.LinksFile)
+	process.Dir, process.LinksFile, process.AuditFile = base.resolve(f.Dir), base.resolve(f.LinksFile), base.resolve(f.AuditFile)
 	process.TokenKey, err = readTokenKey(base.resolve(f.TokenKeyFile))
 	p.check("token_key_file", err)
 	if f.Backup != nil && f.Backup.KeyFile != "" {
@@ -235,7 +239,7 @@ func convertUsers(p *problems, entries []user) []access.User {
 	var users []access.User
 	for _, entry := range entries {
 		u := access.User{Name: entry.Name, PasswordHashes: entry.PasswordHashes, NoMove: entry.Moves != nil && !*entry.Moves}
-		if entry.PasswordHash != "" {
+		if u.NoErase = entry.Erase != nil && !*entry.Erase; entry.PasswordHash != "" {
 			p.require(len(u.PasswordHashes) == 0, "user %q has both password_hash and password_hashes", u.Name)
 			u.PasswordHashes = []string{entry.PasswordHash}
 		}

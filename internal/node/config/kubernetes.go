@@ -112,7 +112,7 @@ func (p plannedProcess) flatten(base folder, files map[string][]byte) (err error
 		sources[own.CertFile], sources[own.KeyFile] = pair.CertFile, pair.KeyFile
 		return own
 	}
-	f.ClientTLS, f.PeerTLS = new(rename(*f.ClientTLS)), &mutualTLS{rename(f.PeerTLS.keyPair), f.PeerTLS.CAFile}
+	f.ClientTLS, f.PeerTLS = &clientTLS{rename(f.ClientTLS.keyPair), f.ClientTLS.CAFile}, &mutualTLS{rename(f.PeerTLS.keyPair), f.PeerTLS.CAFile}
 	for name, source := range sources {
 		if files[name], err = os.ReadFile(filepath.Join(base.resolve(p.Name), source)); err != nil {
 			return err

@@ -35,6 +35,8 @@ type Process struct {
 	ClientTLS *tls.Config // nil: plain
 	PeerTLS   *tls.Config // mutual; nil: plain
 
+	AuditFile string // empty: records go only to the log
+
 	CertificateEnds []CertificateEnd
 	// Files are those that the credentials came from, with the process's own first.
 	Files []string

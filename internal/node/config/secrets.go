@@ -103,6 +103,24 @@ type mutualTLS struct {
 	CAFile string `toml:"ca_file"`
 }
 
+// clientTLS has a CAFile if clients must show certificates.
+type clientTLS struct {
+	keyPair
+	CAFile string `toml:"ca_file,omitempty"`
+}
+
+func (c clientTLS) load(base folder) (*tls.Config, error) {
+	config, err := c.keyPair.load(base)
+	if err != nil || c.CAFile == "" {
+		return config, err
+	}
+	if config.ClientCAs, err = ReadAuthorities(base.resolve(c.CAFile)); err != nil {
+		return nil, fmt.Errorf("ca_file: %w", err)
+	}
+	config.ClientAuth = tls.RequireAndVerifyClientCert
+	return config, nil
+}
+
 func (k keyPair) load(base folder) (*tls.Config, error) {
 	if k.CertFile == "" || k.KeyFile == "" {
 		return nil, errors.New("cert_file and key_file are both needed")

@@ -13,6 +13,7 @@ import (
 
 	"github.com/homestead-db/homestead/internal/node/config"
 	"github.com/homestead-db/homestead/internal/redis/access"
+	"github.com/homestead-db/homestead/internal/redis/audit"
 )
 
 const (
@@ -26,6 +27,8 @@ const (
 type Credentials struct {
 	// Users is nil if access is open.
 	Users *access.Users
+	// Audit, unless nil, is the process's trail of what they do, and of reloads.
+	Audit *audit.Trail
 
 	loaded  atomic.Pointer[config.Process]
 	refusal atomic.Pointer[string] // why the files are not in use; empty if they are
@@ -112,14 +115,17 @@ func (c *Credentials) Watch(ctx context.Context, signals <-chan os.Signal, logge
 }
 
 func (c *Credentials) note(err error, news bool, logger *slog.Logger) {
-	refusal := ""
+	refusal, record := "", audit.Record{Event: audit.Admin, Outcome: audit.OK, Command: "reload"}
 	if err != nil {
+		record.Outcome, record.Repeats = audit.Failed, true
 		refusal = "it keeps its former users and certificates: " + err.Error()
 		logger.Warn("kept the former users and certificates, as the files cannot be used", "error", err)
 	} else if news {
 		logger.Info("reloaded users and certificates")
 	}
-	c.refusal.Store(&refusal)
+	if c.refusal.Store(&refusal); news || err != nil {
+		c.Audit.Note(record)
+	}
 }
 
 // reload takes all of the files' credentials, or none.
@@ -133,6 +139,8 @@ func (c *Credentials) reload() error {
 		return errors.New("the files are those of another cluster or member")
 	case next.Self.ClientAddr != last.Self.ClientAddr: // which its certificate may no longer name
 		return errors.New("a change of address needs a restart")
+	case next.AuditFile != last.AuditFile:
+		return errors.New("a change of audit_file needs a restart")
 	case (next.ClientTLS == nil) != (last.ClientTLS == nil) || (next.PeerTLS == nil) != (last.PeerTLS == nil):
 		return errors.New("turning TLS on or off needs a restart")
 	case (len(next.Users) == 0) != (c.Users == nil):

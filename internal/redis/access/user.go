@@ -28,6 +28,8 @@ type User struct {
 	Keys command.KeyPatterns
 	// NoMove keeps the user's reads and writes from moving any home.
 	NoMove bool
+	// NoErase denies the user HS.ERASE.
+	NoErase bool
 }
 
 // Right is what a user may do. Write includes Once and Read, and Admin includes all.
@@ -84,6 +86,8 @@ func (u User) Validate() error {
 	const maxPatterns, maxPatternBytes = 64, 256
 	unfit := func(pattern []byte) bool { return len(pattern) == 0 || len(pattern) > maxPatternBytes }
 	switch {
+	case u.NoErase && u.Right == Admin:
+		return fmt.Errorf("user %q cannot have erase = false, as the admin right can erase by a restore", u.Name)
 	case u.Keys == nil:
 	case u.Right == Admin:
 		return fmt.Errorf("user %q cannot be held to keys, as the admin right can export and restore them all", u.Name)
@@ -98,7 +102,7 @@ func (u User) Includes(other *User) bool {
 	beyond := func(pattern []byte) bool {
 		return !slices.ContainsFunc(u.Keys, func(own []byte) bool { return bytes.Equal(own, pattern) })
 	}
-	return u.Right >= other.Right && (u.Keys == nil || other.Keys != nil && !slices.ContainsFunc(other.Keys, beyond))
+	return u.Right >= other.Right && (other.NoErase || !u.NoErase) && (u.Keys == nil || other.Keys != nil && !slices.ContainsFunc(other.Keys, beyond))
 }
 
 // HMAC pads a short key with zeros, and replaces a long one with its SHA-256. So other strings have a

@@ -10,6 +10,12 @@ import (
 	"github.com/homestead-db/homestead/internal/storage/store"
 )
 
+// EraseName is that of the command that erases a partition.
+const EraseName = "hs.erase"
+
+// A script's node must know beforehand whether it may erase, to check its user's right and to record it.
+const errHiddenErasure replyError = "ERR a script that erases, or sends an erasure, must have 'HS.ERASE' in a string of its own source"
+
 // Erasures lists a shard's.
 func Erasures(data *store.Snapshot, slots topology.SlotRange) (all []event.Erasure, err error) {
 	for slot := slots.First; slot < slots.End && err == nil; slot++ {

@@ -111,7 +111,7 @@ func (p KeyPatterns) Check(spec *Spec, args [][]byte) error {
 	switch spec.Name {
 	case "hs.do": // whose key only names a partition
 		return nil
-	case "hs.erase":
+	case EraseName:
 		return errWholePartition
 	case "dbsize":
 		return p.CheckCount()

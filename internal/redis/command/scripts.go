@@ -61,7 +61,7 @@ func eval(r *Runner, args [][]byte) error {
 	spec := r.command
 	// A send that the script never reaches can only be seen beforehand.
 	r.hasSend = r.hasSend || s.NamesSend || slices.ContainsFunc(others, func(word []byte) bool { return is(word, SendName) })
-	host := &scriptHost{r: r, keys: patterns, writes: spec.Flags&Write != 0 && !s.NoWrites, start: r.savepoint(), stepsLeft: r.stepsLeft, putBytes: r.putBytes}
+	host := &scriptHost{r: r, keys: patterns, writes: spec.Flags&Write != 0 && !s.NoWrites, erases: s.NamesErase, start: r.savepoint(), stepsLeft: r.stepsLeft, putBytes: r.putBytes}
 	if r.remembering {
 		host.declared = slices.SortedFunc(slices.Values(keys), bytes.Compare)
 	}
@@ -101,15 +101,20 @@ func (r *Runner) compile(source []byte) (*script.Script, error) {
 	return s, err
 }
 
-// checkSentScript refuses a script in a script's send where a socket would refuse it in a client's.
-func (r *Runner) checkSentScript(args [][]byte) error {
-	if _, err := Receiver(args); err != nil || r.receiving || Lookup(args[0]).Flags&Scripted == 0 {
+// checkSend refuses a script in a script's send where a socket would refuse it in a client's.
+func (h *scriptHost) checkSend(args [][]byte) error {
+	r := h.r
+	if _, err := Receiver(args); err == nil && is(args[0], EraseName) && !h.erases {
+		return errHiddenErasure
+	} else if err != nil || r.receiving || Lookup(args[0]).Flags&Scripted == 0 {
 		return err
 	}
 	source, _ := Unbind(args[1])
 	s, err := r.compile(source)
 	if err == nil && s.NoWrites {
 		return errSendsNoWrite("eval_ro")
+	} else if err == nil && s.NamesErase && !h.erases {
+		return errHiddenErasure
 	}
 	return err
 }
@@ -131,6 +136,7 @@ type scriptHost struct {
 	keys     KeyPatterns
 	declared [][]byte // in order, if the reply will be stored
 	writes   bool
+	erases   bool // its source says that it may
 	reply    []byte
 	// failure is the first error of a command, though the script may have caught it.
 	failure error
@@ -162,6 +168,8 @@ func (h *scriptHost) check(spec *Spec) error {
 		return replyError("ERR This Valkey command is not allowed from script")
 	case spec.Flags&Write != 0 && !h.writes:
 		return replyError("ERR Write commands are not allowed from read-only scripts.")
+	case spec.Name == EraseName && !h.erases:
+		return errHiddenErasure
 	}
 	return nil
 }
@@ -226,7 +234,7 @@ func (h *scriptHost) run(words [][]byte) error {
 		}
 	}
 	if spec.Name == SendName {
-		if err := r.checkSentScript(words[1:]); err != nil {
+		if err := h.checkSend(words[1:]); err != nil {
 			return err
 		}
 	}
@@ -267,7 +275,7 @@ func FirstKey(s *script.Script, args [][]byte, nowMillis int64, brief bool) (key
 	r := new(Runner)
 	r.env.NowMillis, r.replyLimit = nowMillis, MaxReplyBytes
 	_, patterns := Unbind(args[1])
-	l := &locator{scriptHost: scriptHost{r: r, keys: patterns, writes: is(args[0], "eval")}}
+	l := &locator{scriptHost: scriptHost{r: r, keys: patterns, writes: is(args[0], "eval"), erases: s.NamesErase}}
 	if err = s.Run(script.Call{Host: l, Args: args[3:], Brief: brief, Time: locatingTime, Patience: script.MaxWait}, func(*script.Reply) {}); errors.Is(err, script.ErrHost) {
 		err = nil
 	} else if errors.Is(err, script.ErrTime) {

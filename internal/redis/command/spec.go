@@ -39,6 +39,8 @@ const (
 	Scripted
 	// Blocks marks a command that may wait for something to return; see Wait.
 	Blocks
+	// Audited marks a command on keys that leaves a record in the audit trail.
+	Audited
 )
 
 // MaxCommands is more than there are.

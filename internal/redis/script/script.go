@@ -32,8 +32,8 @@ type Script struct {
 	SHA string
 	// NoWrites says that its first line has that flag.
 	NoWrites bool
-	// NamesSend says that a string in its source has HS.SEND.
-	NamesSend bool
+	// NamesSend says that a string in its source has HS.SEND, and NamesErase likewise.
+	NamesSend, NamesErase bool
 
 	code      *lua.Prototype
 	codeBytes int // of memory, which can be a hundred times the source
@@ -64,7 +64,7 @@ func compileBy(source string, deadline time.Time) (_ *Script, err error) {
 	loaded := must(scale.LoadPrototype(s.code))
 	s.codeBytes = int(must(scale.HeapBytes()))
 	runtime.KeepAlive(loaded)
-	s.Packed, s.NamesSend = s.pack(), countTokens(body, namesSend) > 0
+	s.Packed, s.NamesSend, s.NamesErase = s.pack(), names(body, "hs.send"), names(body, "hs.erase")
 	return s, nil
 }
 
@@ -110,8 +110,10 @@ func (r timedReader) Read(b []byte) (int, error) {
 	return r.source.Read(b[:min(len(b), stepBytes)])
 }
 
-func namesSend(token string) bool {
-	return strings.Contains(`"'[`, token[:1]) && strings.Contains(strings.ToLower(token), "hs.send")
+func names(body string, command string) bool {
+	return countTokens(body, func(token string) bool {
+		return strings.Contains(`"'[`, token[:1]) && strings.Contains(strings.ToLower(token), command)
+	}) > 0
 }
 
 // cutShebang reads a first line such as "#!lua flags=no-writes", and leaves it empty.

@@ -40,10 +40,8 @@ func (c *conn) signIn(id *identity, name, password []byte) (err error) {
 	if !c.wrote.Load() { // so a resend could repeat nothing
 		c.input.Excuse(c.now)
 	}
-	if err != nil {
+	if c.auditSignIn(from.User, err); err != nil {
 		c.failedSignIn = true
-		// The name is left out, in case a password was typed in its place.
-		c.server.options.Logger.Debug("authentication failed", "client", c.socket.RemoteAddr())
 		c.server.authFailures.Add(1)
 	}
 	switch id.user = string(name); {

@@ -18,7 +18,7 @@ import (
 // server for, when they choose which commands to send. Valkey reports the same.
 const compatibleVersion = "7.2.4"
 
-const errNoCaching refusal = "ERR client-side caching is unsupported: Homestead sends no invalidations"
+const errNoCaching refusal = "ERR client-side caching is unsupported: Homestead sends no invalidations. With rueidis or valkey-go, set DisableCache: true"
 
 // isStateless reports whether appendStateless runs a command.
 func isStateless(spec *command.Spec) bool {
@@ -135,9 +135,9 @@ func (c *conn) client(args [][]byte) error {
 	case sub == "info" && len(rest) == 0:
 		return c.replyWith(resp.Text(c.describe()))
 	case sub == "list" && len(rest) == 0:
-		return c.listClients()
+		return c.operate(args, c.listClients)
 	case sub == "kill" && len(rest) == 2 && killFilters[lower(rest[0])] != nil:
-		return c.killClients(killFilters[lower(rest[0])], string(rest[1]))
+		return c.operate(args, c.killClients)
 	case sub == "tracking" && len(rest) > 0:
 		// Opt-in tracking promises nothing until CLIENT CACHING, which is refused.
 		if len(rest) == 1 && is(rest[0], "off") || len(rest) == 2 && is(rest[0], "on") && is(rest[1], "optin") {
@@ -153,7 +153,7 @@ func (c *conn) client(args [][]byte) error {
 	return unsupportedSubcommand(args, "GETNAME, ID, INFO, KILL, LIST, SETINFO, SETNAME and TRACKING")
 }
 
-func (c *conn) listClients() error {
+func (c *conn) listClients([][]byte) error {
 	if err := c.require(access.Admin, "client|list"); err != nil {
 		return err
 	}
@@ -175,12 +175,12 @@ var killFilters = map[string]func(*conn) string{
 }
 
 // killClients runs CLIENT KILL. It spares the caller.
-func (c *conn) killClients(filter func(*conn) string, which string) error {
+func (c *conn) killClients(args [][]byte) error {
 	if err := c.require(access.Admin, "client|kill"); err != nil {
 		return err
 	}
 	c.task.LeaveLoop()
-	killed := 0
+	filter, which, killed := killFilters[lower(args[2])], string(args[3]), 0
 	for _, other := range c.server.connections() {
 		if other != c && filter(other) == which {
 			other.abort()

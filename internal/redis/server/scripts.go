@@ -28,6 +28,9 @@ func (c *conn) resolveScript(spec *command.Spec, args [][]byte) (*command.Spec, 
 	} else {
 		s, err = c.loadScript(args[1])
 	}
+	if err == nil && (s.NamesErase || c.user.Keys != nil) {
+		err = c.admitAudited(s.NamesErase)
+	}
 	if err != nil {
 		return spec, err
 	}

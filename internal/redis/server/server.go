@@ -33,6 +33,7 @@ import (
 	"github.com/homestead-db/homestead/internal/redis/access"
 	"github.com/homestead-db/homestead/internal/redis/activity"
 	"github.com/homestead-db/homestead/internal/redis/admission"
+	"github.com/homestead-db/homestead/internal/redis/audit"
 	"github.com/homestead-db/homestead/internal/redis/blocking"
 	"github.com/homestead-db/homestead/internal/redis/handshake"
 	"github.com/homestead-db/homestead/internal/redis/keyspace"
@@ -99,6 +100,8 @@ type Options struct {
 	TokenKey []byte
 	// Users may connect. If it is nil, anyone may do anything.
 	Users *access.Users
+	// Audit, unless nil, is told what they do.
+	Audit *audit.Trail
 	// TLS, unless nil, is required of every connection.
 	TLS     *tls.Config
 	Version string
