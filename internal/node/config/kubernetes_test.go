@@ -46,6 +46,7 @@ func TestEachPodCanStartFromItsSecret(t *testing.T) {
 		{"east-3.east.", "east-3.west.", "its pod's name"},
 		{`name = "east-3",`, `name = "east-3", zone = "a",`, "keeps a pod in its zone"},
 		{`name = "east-3",`, `name = "east-3", port = 7200,`, "same ports"},
+		{"cpu =", "notes_storage = 'big'\ncpu =", "quantities"},
 		{"100Gi", "100 GiB", "quantities"},
 	} {
 		wantError(t, generate(t, strings.ReplaceAll(text, c[0], c[1]), t.TempDir()), c[2])
@@ -57,7 +58,7 @@ func TestManifestsKeepTheQuorumAndTheZones(t *testing.T) {
 	text = regexp.MustCompile(`name = "\w+-(\d)",`).ReplaceAllString(text, `$0 zone = "z$1",`)
 	out := generated(t, strings.Replace(text, "cpu =", `storage_class = "ssd-{zone}"`+"\ncpu =", 1))
 	for file, want := range map[string]string{
-		"us-west.yaml":        `"-west-2"\) .* == "ssd-z2".*StatefulSet west OnDelete`,
+		"us-west.yaml":        `StatefulSet west OnDelete \[{{homestead-placeholder}} {{homestead-placeholder}}\]`,
 		"us-west.claims.yaml": "PersistentVolumeClaim data-west-2 ssd-z2",
 	} {
 		var got strings.Builder
@@ -66,9 +67,13 @@ func TestManifestsKeepTheQuorumAndTheZones(t *testing.T) {
 				Kind     string
 				Metadata struct{ Name string }
 				Spec     struct {
-					Strategy    struct{ Type string } `yaml:"updateStrategy"`
-					Class       string                `yaml:"storageClassName"`
-					Validations []struct{ Expression string }
+					Strategy struct{ Type string } `yaml:"updateStrategy"`
+					Class    string                `yaml:"storageClassName"`
+					Claims   []struct {
+						Spec struct {
+							Class string `yaml:"storageClassName"`
+						}
+					} `yaml:"volumeClaimTemplates"`
 				}
 			}
 			err := decoder.Decode(&o)
@@ -76,7 +81,7 @@ func TestManifestsKeepTheQuorumAndTheZones(t *testing.T) {
 				break
 			}
 			wantNone(t, err)
-			fmt.Fprintf(&got, "%s %s %s%s %v; ", o.Kind, o.Metadata.Name, o.Spec.Strategy.Type, o.Spec.Class, o.Spec.Validations)
+			fmt.Fprintf(&got, "%s %s %s%s %v; ", o.Kind, o.Metadata.Name, o.Spec.Strategy.Type, o.Spec.Class, o.Spec.Claims)
 		}
 		if !regexp.MustCompile(want).MatchString(got.String()) {
 			t.Errorf("%s has %s", file, &got)

@@ -23,6 +23,8 @@ type Settings struct {
 	Memory       string `toml:"memory"`
 	Storage      string `toml:"storage"`
 	StorageClass string `toml:"storage_class"`
+	// NotesStorage goes by the syncs that it must sustain, which some classes grant by size.
+	NotesStorage string `toml:"notes_storage"`
 }
 
 // A Member is a node or a gateway, and so a pod.
@@ -52,13 +54,14 @@ var (
 func NewSet(settings Settings, region, dir string, members []Member) (*Set, error) {
 	s := &Set{Settings: settings, Region: region, Dir: dir, Members: members}
 	s.Namespace, s.CPU, s.Memory, s.Storage = cmp.Or(s.Namespace, "homestead"), cmp.Or(s.CPU, "2"), cmp.Or(s.Memory, "8Gi"), cmp.Or(s.Storage, "100Gi")
+	s.NotesStorage = cmp.Or(s.NotesStorage, "200Gi")
 	switch {
 	case s.Image == "":
 		return nil, errors.New("image is missing")
 	case !labelPattern.MatchString(s.Namespace):
 		return nil, fmt.Errorf("the namespace %q must be up to 63 lower-case letters, digits and -", s.Namespace)
-	case !quantityPattern.MatchString(s.CPU) || !quantityPattern.MatchString(s.Memory) || !quantityPattern.MatchString(s.Storage):
-		return nil, errors.New(`cpu, memory and storage must be quantities such as "2", "500m" or "8Gi"`)
+	case !quantityPattern.MatchString(s.CPU) || !quantityPattern.MatchString(s.Memory) || !quantityPattern.MatchString(s.Storage) || !quantityPattern.MatchString(s.NotesStorage):
+		return nil, errors.New(`cpu, memory, storage and notes_storage must be quantities such as "2", "500m" or "8Gi"`)
 	}
 	var numbers []int
 	for _, m := range members {
@@ -130,6 +133,6 @@ func (s *Set) render(name string, files map[string][]byte) ([]byte, error) {
 		Port, ClusterPort int
 		Files             map[string][]byte
 		Volumes           map[string]string
-	}{s, s.Members[0].Port, s.Members[0].ClusterPort, files, map[string]string{"data": s.Storage, "notes": "1Gi"}})
+	}{s, s.Members[0].Port, s.Members[0].ClusterPort, files, map[string]string{"data": s.Storage, "notes": s.NotesStorage}})
 	return out.Bytes(), err
 }

@@ -14,7 +14,6 @@ with control_plane() as (example, init):
     init(re.sub(r'(name = "\w+-(\d)",)', r'\1 zone = "z\2",', example).replace("cpu =", 'storage_class = "ssd-{zone}"\ncpu ='))
     sh(CREATE)
     sh(APPLY)
-    time.sleep(3)  # the API server loads policies each second
     make_ready("west-1", "west-2", "west-3")
     if "--enlarge" in sys.argv:
         sh(f"""{KUBECTL} patch pvc data-west-2 --subresource status --type merge -p '{{"status": {{"phase": "Bound", "capacity": {{"storage": "100Gi"}}}}}}'""")
@@ -24,6 +23,8 @@ with control_plane() as (example, init):
             sh(f"{KUBECTL} delete pvc data-west-2 notes-west-2 --wait=false")
         sh(f"{KUBECTL} delete pod west-2 --wait=false")
         time.sleep(3)  # for the controller to make claims of its own, if it can
+        need(listed("pvc")["data-west-2"]["spec"]["storageClassName"] != "standard", "the controller's claim would get a volume in any zone")
+        sh(f"{KUBECTL} delete pvc -l homestead-placeholder")
         attempt(CREATE)
         until("a new pod", lambda: len(listed("pods")) == 3 and len(ready_pods()) == 2 and len(listed("pvc")) == 6)
     print("west-2 is in the zone z2, and its claim has the class", kind := listed("pvc")["data-west-2"]["spec"]["storageClassName"])

@@ -1,12 +1,12 @@
-"""A region runs on Kubernetes from v0.7.0's files. The operator upgrades as the manual says: its one patch, a new image, `init` again, and
-`kubectl apply --server-side`. The nodes' StatefulSet must take the new image, and stop replacing pods by itself.
+"""A region runs on Kubernetes from v0.8.0's files. The operator upgrades as the manual says: it deletes the StatefulSet but not its pods, and then comes a new image, `init` again, and
+`kubectl apply --server-side`. The nodes' StatefulSet must take the new image, and replace no pod by itself.
 
 With --control this release wrote the first files too."""
 from lib.kube import *
 
 isolate("-n")
 with tempfile.TemporaryDirectory() as cache:
-    old = os.path.abspath(build(cache, "0afbe02d"))
+    old = os.path.abspath(build(cache, "affb8150"))
     with control_plane() as (example, init):
         if "--control" in sys.argv:
             init(example)
@@ -15,7 +15,7 @@ with tempfile.TemporaryDirectory() as cache:
         sh(APPLY)
         make_ready("west-1", "west-2", "west-3")
         init(example.replace("homestead:1", "homestead:2"))
-        sh(f"""{KUBECTL} patch statefulset west --type merge -p '{{"spec": {{"updateStrategy": {{"type": "OnDelete", "rollingUpdate": null}}}}}}'""")
+        sh(f"{KUBECTL} delete statefulset west --cascade=orphan")
         applied, spec = attempt(APPLY), listed("statefulsets")["west"]["spec"]
         print("the nodes' image is", image := spec["template"]["spec"]["containers"][0]["image"], "with", spec["updateStrategy"])
         need(applied.returncode == 0 and image.endswith("homestead:2"), "the file is refused: " + applied.stderr)
