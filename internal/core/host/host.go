@@ -47,8 +47,9 @@ type Env interface {
 	Background(work, done func())
 	// LoadFromDevice is store.Device.Start, with done handed over as for Background.
 	LoadFromDevice(reads *store.ReadSet, done func()) (started bool)
-	// SyncLog is Background for work that only syncs the Disk, which it may do by other means.
-	SyncLog(work, done func())
+	// SyncLog is Background for work that only syncs the Disk, and then for the save of
+	// Marks.TakeProgress, unless that is nil. It may do both by other means.
+	SyncLog(work, save, done func())
 	// Wake causes a call of a part's Advance, or for part 0 of the host's, that begins after this one.
 	Wake(part int)
 	// Post hands f to the host as an Event, and does not wait.

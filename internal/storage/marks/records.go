@@ -2,8 +2,11 @@ package marks
 
 import (
 	"bytes"
+	"encoding/binary"
+	"encoding/hex"
 	"fmt"
 	"hash/crc32"
+	"strconv"
 	"strings"
 )
 
@@ -22,10 +25,20 @@ const (
 )
 
 // record pads some lines, and adds a checksum that also covers the record's number in its file.
-func record(number int, lines string) []byte {
-	padded := fmt.Appendf(make([]byte, 0, recordBytes), "%-*s", recordBytes-checksumBytes, lines)
-	return fmt.Appendf(padded, "%08x\n", crc32.Update(uint32(number), crc32.IEEETable, padded))
+func record(number int, lines string) []byte { return seal([]byte(lines), 0, number) }
+
+// seal makes a record of the lines that end a buffer.
+func seal(b []byte, start, number int) []byte {
+	for len(b)-start < recordBytes-checksumBytes {
+		b = append(b, ' ')
+	}
+	var sum [crc32.Size]byte
+	binary.BigEndian.PutUint32(sum[:], crc32.Update(uint32(number), crc32.IEEETable, b[start:]))
+	return append(hex.AppendEncode(b, sum[:]), '\n')
 }
+
+// offsetOf returns where the entry with some place is in the file.
+func offsetOf(place int) int { return (place + 1) * recordBytes }
 
 // recordIn returns the lines of one, or nothing if it is damaged or missing.
 func recordIn(saved []byte, number int) string {
@@ -44,18 +57,25 @@ func (s stamp) header(entries int) []byte {
 	return record(0, fmt.Sprintf(idLayout+countLayout+shiftLayout, s.id, entries, s.file, stampShard, int64(s.mask)))
 }
 
-func (e entry) record(place int) []byte {
-	last := e.progress.Last
-	return record(place+1, e.shiftLine()+fmt.Sprintf(termLayout, uint64(e.term), uint64(last.Term), last.Index))
+// appendRecord follows shiftLayout and termLayout by hand, as every commit waits for it.
+func (e entry) appendRecord(b []byte, place int) []byte {
+	start, last := len(b), e.progress.Last
+	b = strconv.AppendUint(e.appendShift(b), uint64(e.term), 16)
+	b = strconv.AppendUint(append(b, ' '), uint64(last.Term), 16)
+	b = strconv.AppendUint(append(b, ' '), uint64(last.Index), 16)
+	return seal(append(b, '\n'), start, place+1)
 }
 
-func (e entry) shiftLine() string {
-	return fmt.Sprintf(shiftLayout, e.founding, e.shard, e.progress.Shift)
+func (e entry) appendShift(b []byte) []byte {
+	b = strconv.AppendUint(append(b, "founding "...), e.founding, 16)
+	b = strconv.AppendUint(append(b, ", shard "...), uint64(e.shard), 10)
+	b = strconv.AppendInt(append(b, ", shift "...), int64(e.progress.Shift), 10)
+	return append(b, '\n')
 }
 
 func parseShift(line string) (e entry, ok bool) {
 	_, err := fmt.Sscanf(line, shiftLayout, &e.founding, &e.shard, &e.progress.Shift)
-	return e, err == nil && e.shiftLine() == line
+	return e, err == nil && string(e.appendShift(nil)) == line
 }
 
 // parse takes in the entries that can be read. It reports whether the file is sound, and whether it then has an id.

@@ -21,6 +21,12 @@ type entry struct {
 	term     logpos.Term
 }
 
+func (e *entry) raise(to entry) {
+	if e.term = max(e.term, to.term); e.progress.Before(to.progress) {
+		e.progress = to.progress
+	}
+}
+
 // A Roster has the progress and the last term of each of a node's replicas on its machine.
 type Roster struct {
 	// ID lasts as long as the roster's content does. So a folder that noted another has served where this one cannot speak for it.
@@ -31,8 +37,8 @@ type Roster struct {
 	mu      sync.Mutex
 	entries []entry
 	places  map[post]int // in entries
-	// unsynced are entries that their folder has yet to sync.
-	unsynced []entry
+	// unsynced are entries that their folder has yet to sync, and taken those of its last sync.
+	unsynced, taken []entry
 }
 
 // NewRoster returns one that is only in memory.
@@ -46,11 +52,8 @@ func (r *Roster) raise(e entry) (entry, int) {
 	if !found {
 		place, r.places[e.post], r.entries = len(r.entries), len(r.entries), append(r.entries, e)
 	}
-	last := &r.entries[place]
-	if last.term = max(last.term, e.term); last.progress.Before(e.progress) {
-		last.progress = e.progress
-	}
-	return *last, place
+	r.entries[place].raise(e)
+	return r.entries[place], place
 }
 
 // SetRoster must precede any Load. Closing the table closes the roster.
@@ -115,7 +118,7 @@ func (t *Table) TakeProgress() (save func()) {
 	if len(taken) == 0 {
 		return nil
 	}
-	r.unsynced = make([]entry, 0, len(taken))
+	r.unsynced, r.taken = make([]entry, 0, len(taken)), taken
 	return func() {
 		for _, e := range taken {
 			r.file.put(r.raise(e))

@@ -48,6 +48,8 @@ type rosterFile struct {
 	// mayRepeatID says that an earlier file of this boot may have had the id. This one lacks its entries, and so is written
 	// only with its first own. By then the marks have judged the folder, and the log has their verdict.
 	mayRepeatID bool
+	rewrites    uint64
+	ahead       saveAhead
 }
 
 // OpenRoster returns that of the node with some identity, for whatever is mounted as some folder. It is in the user's
@@ -92,10 +94,10 @@ func (f *rosterFile) put(e entry, place int) {
 	if f == nil {
 		return
 	}
-	record := e.record(place)
+	record := e.appendRecord(nil, place)
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	at := (place + 1) * recordBytes
+	at := offsetOf(place)
 	f.grown = f.grown || at == len(f.content)
 	f.content = append(f.content, record[copy(f.content[at:], record):]...)
 	f.from, f.to = min(f.from, at), max(f.to, at+recordBytes)
@@ -154,7 +156,7 @@ func (f *rosterFile) overwrite(records []byte, at int) error {
 }
 
 func (f *rosterFile) rewrite() error {
-	if f.spent && !f.isStamped() {
+	if f.rewrites++; f.spent && !f.isStamped() {
 		f.stamp.file, f.spent = newInstance(), false
 	}
 	copy(f.content, f.stamp.header(len(f.content)/recordBytes-1))
@@ -219,7 +221,7 @@ func (t *Table) Unnoted() bool {
 		return false
 	}
 	since := t.roster.file.writingSince.Load()
-	return t.roster.file.failing.Load() || since != nil && time.Since(*since) > mendInterval
+	return t.roster.file.failing.Load() || since != nil && time.Since(*since) > mendInterval || t.roster.file.ahead.hangs()
 }
 
 // Stuck reports that a save would wait for the roster to be writable.

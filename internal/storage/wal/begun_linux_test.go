@@ -19,7 +19,7 @@ import (
 // syncAsANode begins a sync, and sleeps until it has ended.
 func syncAsANode(l *Log) error {
 	fd, _ := l.Signal()
-	ended, err := l.BeginSync()
+	ended, err := l.BeginSync(nil)
 	for ; !ended; ended, err = l.EndSync() {
 		_, _ = unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, -1)
 		_, _ = unix.Read(fd, make([]byte, 8))
@@ -44,7 +44,7 @@ func TestSyncsThatAreOnlyBegunAreAsGoodAsAny(t *testing.T) {
 	for range 100 {
 		all = append(all, appendSome(l, random)...)
 		last := all[len(all)-1]
-		ended, err := l.BeginSync()
+		ended, err := l.BeginSync(nil)
 		all = append(all, logged{"meanwhile", l.Append(nil, []byte("meanwhile"))})
 		for ; !ended; ended, err = l.EndSync() {
 			runtime.Gosched()
@@ -58,7 +58,7 @@ func TestSyncsThatAreOnlyBegunAreAsGoodAsAny(t *testing.T) {
 		}
 	}
 	all = append(all, logged{"last", l.Append(nil, []byte("last"))})
-	_, _ = l.BeginSync()
+	_, _ = l.BeginSync(nil)
 	check(l.Close())
 	expectWhole(t, dir, all)
 }
@@ -82,7 +82,7 @@ func TestNoSyncWaitsForANewSegment(t *testing.T) {
 		}
 		expectWhole(t, killed, all)
 	}
-	if ended, err := l.BeginSync(); !ended || err != nil {
+	if ended, err := l.BeginSync(nil); !ended || err != nil {
 		t.Errorf("a sync of nothing has ended: %v (%v)", ended, err)
 	}
 	check(l.Close())
@@ -161,7 +161,7 @@ func TestDeviceLosesPowerAtAChangeOfSegment(t *testing.T) {
 					synced = append(synced, next)
 				} else {
 					disk.Freeze()
-					if ended, err := l.BeginSync(); ended {
+					if ended, err := l.BeginSync(nil); ended {
 						t.Errorf("a sync has ended on a frozen disk: %v", err)
 					}
 				}

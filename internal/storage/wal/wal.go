@@ -71,7 +71,8 @@ type Log struct {
 
 	syncing sync.Mutex // guards writer and begun; taken before mu
 	writer  writer
-	begun   []batch // what is left of a BeginSync; the first is being written
+	begun   []batch         // what is left of a BeginSync; the first is being written
+	then    *directio.Patch // follows the last of them
 
 	mu      sync.Mutex // guards what follows; never held during I/O
 	open    batch      // takes the next record
@@ -221,10 +222,11 @@ func (l *Log) recycle(b batch) {
 func (l *Log) Signal() (fd int, ok bool) { return l.writer.disk.Signal() }
 
 // BeginSync starts a Sync without waiting, and answers as EndSync does. No other sync may
-// start until one of the two has reported the end.
-func (l *Log) BeginSync() (ended bool, err error) {
+// start until one of the two has reported the end. A patch, unless nil, is written once all is durable, or else not at all.
+func (l *Log) BeginSync(then *directio.Patch) (ended bool, err error) {
 	l.syncing.Lock()
 	defer l.syncing.Unlock()
+	l.then = then
 	batches, err := l.takeBatches()
 	if err != nil {
 		return true, err
@@ -236,7 +238,11 @@ func (l *Log) beginFirst(batches []batch) (ended bool, err error) {
 	if len(batches) == 0 {
 		return true, nil
 	}
-	if !l.writer.begin(batches[0]) {
+	then := l.then
+	if len(batches) > 1 {
+		then = nil
+	}
+	if !l.writer.begin(batches[0], then) {
 		return true, l.putBack(batches)
 	}
 	l.begun = batches

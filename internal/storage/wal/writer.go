@@ -59,7 +59,7 @@ func (w *writer) write(b batch) error {
 }
 
 // begin has the disk's thread do what write does, and reports whether it could. It does no I/O.
-func (w *writer) begin(b batch) bool {
+func (w *writer) begin(b batch, then *directio.Patch) bool {
 	if !w.hasBegun(b.segment) {
 		s, ok := w.segments.takeReady()
 		if !ok {
@@ -70,7 +70,7 @@ func (w *writer) begin(b batch) bool {
 	if !w.disk.CanBegin(w.file) || w.naming != nil && !w.disk.CanBegin(w.naming.Dir) {
 		return false
 	}
-	w.disk.Begin(w.file, w.prepare(b), int64(b.offset), w.naming)
+	w.disk.Begin(w.file, w.prepare(b), int64(b.offset), w.naming, then)
 	return true
 }
 

@@ -21,7 +21,9 @@ func (*Writer) Signal() (fd int, ok bool) { return 0, false }
 func (*Writer) CanBegin(vfs.File) bool { return false }
 
 // Begin must not be called.
-func (*Writer) Begin(vfs.File, []byte, int64, *Naming) { panic("directio: no write can be begun") }
+func (*Writer) Begin(vfs.File, []byte, int64, *Naming, *Patch) {
+	panic("directio: no write can be begun")
+}
 
 // End reports that no write is under way.
 func (*Writer) End() (ended bool, err error) { return true, nil }
