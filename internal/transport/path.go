@@ -19,11 +19,17 @@ type Path interface {
 	// Packets takes the place of the kernel's counts.
 	Packets() (sent, retransmitted uint32)
 
-	// Open says where frames go once they have arrived, and what to call when Held has fallen.
+	// Open says where frames go once they have arrived, and what to call after that.
 	// That loop calls the remaining methods.
 	Open(loop *poll.Loop, arrive, arriveRepeat func(sequence uint64, frame []byte), shrunk func())
 	Carry(stamp time.Duration, sequence uint64, frame []byte, bytes int)
 	CarryRepeat(stamp time.Duration, sequence uint64, frame []byte)
+	// Overtakes reports whether a repeat may arrive before the stream's copy of its frame.
+	Overtakes(stamp time.Duration, sequence uint64) bool
+	// Forget says that the stream's frames up to one need no longer arrive.
+	Forget(upTo uint64)
+	// LeastDelay returns that of the shortest link into this region, or zero if none has any.
+	LeastDelay() time.Duration
 	// Held returns how much of the stream has yet to arrive.
 	Held() (bytes int)
 	Close()

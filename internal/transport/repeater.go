@@ -35,6 +35,7 @@ type repeater struct {
 	// These belong to the main loop.
 	opener    seal
 	assembler assembler
+	sought    uint64 // the last frame that an emulated stream was read for
 }
 
 func newRepeater(t *Transport, c *connection) (*repeater, error) {
@@ -143,7 +144,7 @@ func (r *repeater) tune(fd int, now time.Duration, wasLossy bool) {
 // receive takes a datagram that claims to belong to this connection.
 func (r *repeater) receive(h datagramHeader, datagram []byte) {
 	c := r.connection
-	if !c.channel.inbox.awaits(c, h.sequence) {
+	if !c.channel.inbox.awaits(c, h.sequence) || c.path != nil && !r.overtakes(h) {
 		return
 	}
 	shard := r.opener.open(h, datagram)
@@ -155,4 +156,15 @@ func (r *repeater) receive(h datagramHeader, datagram []byte) {
 	} else if ok {
 		c.deliverRepeat(h.sequence, frame)
 	}
+}
+
+// overtakes reports whether a datagram on an emulated path may come before its frame. If not, it is
+// dropped unopened, as on a real one.
+func (r *repeater) overtakes(h datagramHeader) bool {
+	c := r.connection
+	if h.sequence > max(c.lastRead, r.sought) {
+		r.sought = h.sequence
+		c.resume()
+	}
+	return c.path.Overtakes(h.stamp, h.sequence)
 }

@@ -1,6 +1,8 @@
 package netem
 
 import (
+	"cmp"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -22,6 +24,8 @@ const (
 // until then. So frames keep their order and survive their sender's death, as on a real
 // network.
 type Path struct {
+	links           *Links
+	self            topology.Region
 	outward, inward *Link
 	timeout         time.Duration
 	sent, lost      atomic.Uint32 // packets
@@ -37,7 +41,7 @@ func (l *Links) Path(self, peer topology.Region, timeout time.Duration) *Path {
 	if self == peer && l.Between(self, self).delay.Load() == 0 {
 		return nil
 	}
-	return &Path{outward: l.Between(self, peer), inward: l.Between(peer, self), timeout: timeout}
+	return &Path{links: l, self: self, outward: l.Between(self, peer), inward: l.Between(peer, self), timeout: timeout}
 }
 
 // Depart implements transport.Path.
@@ -65,7 +69,35 @@ func (p *Path) Packets() (sent, retransmitted uint32) { return p.sent.Load(), p.
 // Open implements transport.Path.
 func (p *Path) Open(loop *poll.Loop, arrive, arriveRepeat func(sequence uint64, frame []byte), shrunk func()) {
 	p.stream = line{path: p, arrive: arrive, shrunk: shrunk, timer: loop.NewTimer(p.stream.advance)}
-	p.repeats = line{path: p, arrive: arriveRepeat, shrunk: func() {}, timer: loop.NewTimer(p.repeats.advance)}
+	p.repeats = line{path: p, arrive: arriveRepeat, shrunk: shrunk, timer: loop.NewTimer(p.repeats.advance)}
+}
+
+// LeastDelay implements transport.Path.
+func (p *Path) LeastDelay() (least time.Duration) {
+	for from := range topology.Region(topology.MaxRegions) {
+		if delay := time.Duration(p.links.Between(from, p.self).delay.Load()); from != p.self && delay > 0 && (least == 0 || delay < least) {
+			least = delay
+		}
+	}
+	return least
+}
+
+// Overtakes implements transport.Path. On a capped link, a frame of the stream may be later than its stamp.
+func (p *Path) Overtakes(due time.Duration, sequence uint64) bool {
+	frames := p.stream.frames
+	i, found := slices.BinarySearchFunc(frames, sequence, func(f held, s uint64) int { return cmp.Compare(f.sequence, s) })
+	return !found || onGrid(due) < onGrid(frames[i].due) || p.inward.capacity.Load() > 0
+}
+
+// Forget implements transport.Path. On a capped link those frames still have to take their turns.
+func (p *Path) Forget(upTo uint64) {
+	l := &p.stream
+	for len(l.frames) > 0 && l.frames[0].sequence <= upTo && p.inward.capacity.Load() == 0 {
+		p.inward.bytes.Add(uint64(l.shift().bytes))
+		if l.timer.Stop(); len(l.frames) > 0 {
+			l.timer.Set(onGrid(l.frames[0].due))
+		}
+	}
 }
 
 // Carry implements transport.Path.
@@ -105,12 +137,22 @@ type line struct {
 	bytes    int64
 	reserved int64         // of the first frame's bytes, on a capped link
 	crossed  time.Duration // when those will have left it
+	lastDue  time.Duration
 }
 
 func (l *line) add(f held) {
+	f.due = max(f.due, l.lastDue)
+	l.lastDue = f.due
 	if l.frames, l.bytes = append(l.frames, f), l.bytes+f.bytes; len(l.frames) == 1 {
 		l.timer.Set(onGrid(f.due))
 	}
+}
+
+func (l *line) shift() held {
+	f := l.frames[0]
+	l.frames[0] = held{}
+	l.frames, l.bytes, l.reserved = l.frames[1:], l.bytes-f.bytes, 0
+	return f
 }
 
 func onGrid(t time.Duration) time.Duration { return t.Truncate(wakeInterval) + wakeInterval }
@@ -133,8 +175,7 @@ func (l *line) advance() {
 			l.reserved += turn
 			continue
 		}
-		l.frames[0] = held{}
-		if l.frames, l.bytes, l.reserved = l.frames[1:], l.bytes-f.bytes, 0; !stale && !link.IsCut() {
+		if l.shift(); !stale && !link.IsCut() {
 			link.bytes.Add(uint64(f.bytes))
 			l.arrive(f.sequence, f.frame)
 		}
