@@ -148,10 +148,15 @@ type shredder struct {
 // shredders are shared, so that no connection keeps the memory of its largest frame.
 var shredders = sync.Pool{New: func() any { return new(shredder) }}
 
+// shred returns shards that lie in the frame, as far as it fills them.
 func (s *shredder) shred(frame []byte) [][]byte {
 	l := layoutOf(len(frame))
-	s.memory = append(append(s.memory[:0], frame...), make([]byte, l.shards()*l.shardBytes-len(frame))...)
-	s.shards = slices.AppendSeq(s.shards[:0], slices.Chunk(s.memory, l.shardBytes))
+	whole := len(frame) - len(frame)%l.shardBytes
+	rest := l.shards()*l.shardBytes - whole
+	s.memory = slices.Grow(s.memory[:0], rest)[:rest]
+	clear(s.memory[copy(s.memory, frame[whole:]) : l.blocks*l.data*l.shardBytes-whole])
+	s.shards = slices.AppendSeq(s.shards[:0], slices.Chunk(frame[:whole], l.shardBytes))
+	s.shards = slices.AppendSeq(s.shards, slices.Chunk(s.memory, l.shardBytes))
 	for block := range l.blocks {
 		s.block = l.appendBlock(s.block[:0], s.shards, block)
 		_ = l.code().Encode(s.block) // fails only if they differ in size

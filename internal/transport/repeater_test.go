@@ -2,6 +2,7 @@ package transport
 
 import (
 	"bytes"
+	"fmt"
 	"math/rand/v2"
 	"net"
 	"slices"
@@ -228,9 +229,11 @@ func TestRepeatsOvertakeAStalledStream(t *testing.T) {
 		ch.mu.Lock()
 		ch.connections[0].enqueue(&outgoing{frameHeader: frameHeader{sequence: 1}, kept: true})
 		ch.mu.Unlock()
-		link.Shape(0, 0, 0)
-		for range 20 {
-			exchange()
+		for _, delay := range []time.Duration{0, 4 * time.Millisecond} { // with which the UDP socket is muted
+			link.Shape(delay, 0, 0)
+			for range 20 {
+				exchange()
+			}
 		}
 	})
 }
@@ -269,4 +272,33 @@ func FuzzDatagrams(f *testing.F) {
 			}
 		}
 	})
+}
+
+func BenchmarkRepeat(b *testing.B) {
+	for _, size := range []int{100, 1500, 20_000, 100_000} {
+		frame := numbered(1, size)
+		var s shredder
+		var plain seal
+		b.Run(fmt.Sprint("shred/", size), func(b *testing.B) {
+			b.ReportAllocs()
+			for b.Loop() {
+				s.datagrams = s.datagrams[:0]
+				for _, shard := range s.shred(frame) {
+					s.datagrams = plain.appendDatagram(s.datagrams, datagramHeader{}, shard)
+				}
+			}
+		})
+		b.Run(fmt.Sprint("assemble/", size), func(b *testing.B) {
+			b.ReportAllocs()
+			var a assembler
+			h, shards := datagramHeader{frameHeader: frameHeader{length: uint32(size)}}, s.shred(frame)
+			for b.Loop() {
+				h.sequence++
+				for i, shard := range shards {
+					h.index = uint16(i)
+					a.add(h, shard)
+				}
+			}
+		})
+	}
 }
