@@ -70,7 +70,7 @@ func WaitsOut(err error) bool { return errors.As(err, new(folder.Mismatch)) }
 
 // replicasOf returns a node's even share of its region's replicas.
 func replicasOf(p *config.Process) int {
-	return max(1, topology.CellSize*p.Cluster.Shards/len(p.Cluster.NodesIn(p.Self.Region)))
+	return max(1, topology.CellSize*p.Cluster.MaxShards()/len(p.Cluster.NodesIn(p.Self.Region)))
 }
 
 func mayChange(path string) error {

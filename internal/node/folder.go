@@ -48,7 +48,7 @@ func (n *node) openStore(ctx context.Context) (err error) {
 		return err
 	}
 	identity := p.Cluster.ID + " " + n.self.Name
-	if n.marks, err = marks.Open(p.Dir, identity, p.Cluster.Shards); err != nil {
+	if n.marks, err = marks.Open(p.Dir, identity, p.Cluster.MaxShards()); err != nil {
 		return fmt.Errorf("keeping the marks that tell a crash from an old disk: %w", err)
 	}
 	if found.ShutsOutEarlier() {

@@ -144,7 +144,7 @@ func (m metrics) collectCells(s scrape, now status.Node) {
 			sum.lagMillis = max(sum.lagMillis, float64(l.LagMillis))
 		}
 	}
-	s.gauge("shards", "Shards in the cluster, and so cells in each region.", float64(m.config.Cluster.Shards))
+	s.gauge("shards", "Shards in the cluster, and so cells in each region.", float64(m.config.Cluster.ShardCount()))
 	s.gauge("replicas", "Replicas on this node.", float64(len(now.Cells)))
 	s.gauge("cells_led", "Cells that this node leads.", led)
 	s.gauge("cells_drained", "Cells that this node leads, and that an operator has drained.", drained)

@@ -145,7 +145,7 @@ func (u unopened) Submit(c *call.Call) {
 }
 
 func (u unopened) Layout() *topology.Layout {
-	return &topology.Layout{Shards: make([]topology.ShardLayout, u.config.Cluster.Shards)}
+	return &topology.Layout{Shards: make([]topology.ShardLayout, u.config.Cluster.MaxShards())}
 }
 
 func (u unopened) Admin(_ context.Context, args [][]byte) ([]byte, error) {

@@ -87,17 +87,17 @@ func (b backend) orderCells(ctx context.Context, order call.Request) ([]byte, er
 // askCells returns each shard's answer to an order.
 func (b backend) askCells(ctx context.Context, order call.Request) ([]call.Result, error) {
 	cluster := b.config.Cluster
-	results := make([]call.Result, cluster.Shards)
-	ended := make(chan *call.Call, cluster.Shards)
-	for shard := range topology.Shard(cluster.Shards) {
-		order.Slot = cluster.SlotsOf(shard).First
+	results := make([]call.Result, cluster.ShardCount())
+	ended := make(chan *call.Call, len(results))
+	for shard := range topology.Shard(len(results)) {
+		order.Slot, order.Target = cluster.SlotsOf(shard).First, shard.Target()
 		b.Submit(&call.Call{Request: order, Done: func(c *call.Call) { ended <- c }})
 	}
 	b.Flush()
-	for range cluster.Shards {
+	for range results {
 		select {
 		case c := <-ended:
-			results[cluster.ShardOf(c.Slot)] = c.Result
+			results[cluster.Route(c.Slot, c.Target)] = c.Result
 		case <-ctx.Done():
 			return nil, fmt.Errorf("the order, which is safe to repeat, may have been taken: %w", ctx.Err())
 		}

@@ -51,7 +51,7 @@ func (n *node) startHost() (stop func(), err error) {
 	}
 	options.Loop, options.Format, options.Lookup = n.loop.Loop, n.host.Format, n.lookup
 	options.BelowFloor = n.host.BelowFloor
-	options.FirstFormat = func() wire.Version { return n.host.Founding().ID().Format() }
+	options.FirstFormat = shards{n}.gatewayFormat
 	options.Announced = n.host.Directory().Announced
 	n.resolver = resolver.New(net.DefaultResolver.LookupHost)
 	options.Resolver = n.resolver

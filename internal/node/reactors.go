@@ -50,7 +50,7 @@ type reactors struct {
 
 // startBalancing is called on the loop, once there is a server.
 func (n *node) startBalancing() {
-	r, jobs := &n.reactors, 1+n.config.Cluster.Shards+fiber.Groups
+	r, jobs := &n.reactors, 1+n.config.Cluster.MaxShards()+fiber.Groups
 	r.balancer, r.owners, r.spent, r.loads = apportion.New(jobs, maxReactors), make([]int, jobs), make([]time.Duration, jobs), make([]float64, jobs)
 	r.inUse.Store(1)
 	n.loop.clients = n.server.Queue()
@@ -64,7 +64,7 @@ func (n *node) startBalancing() {
 func (n *node) balance(now time.Duration) {
 	r := &n.reactors
 	loads := n.measureLoads(now)
-	n.coalesce(loads[1 : 1+n.config.Cluster.Shards])
+	n.coalesce(loads[1 : 1+n.config.Cluster.MaxShards()])
 	if due := r.balancer.Update(loads) || shuffled && rand.N(10) == 0; !due {
 		return
 	}
@@ -95,7 +95,7 @@ func (n *node) coalesce(shardLoads []float64) {
 
 // measureLoads returns the share of a reactor's time that each job has taken since the last call.
 func (n *node) measureLoads(now time.Duration) []float64 {
-	r, shards := &n.reactors, n.config.Cluster.Shards
+	r, shards := &n.reactors, n.config.Cluster.MaxShards()
 	var busy, accounted [host.MaxParts]time.Duration
 	for job := 1; job < len(r.owners); job++ {
 		var spent time.Duration
@@ -131,7 +131,7 @@ func (n *node) measureLoads(now time.Duration) []float64 {
 
 // moveJobs is an Exclusive task.
 func (n *node) moveJobs(owners []int) {
-	r, shards := &n.reactors, n.config.Cluster.Shards
+	r, shards := &n.reactors, n.config.Cluster.MaxShards()
 	for shard, owner := range owners[1 : 1+shards] {
 		n.host.Move(topology.Shard(shard), owner)
 	}

@@ -48,7 +48,7 @@ func (n *node) probeShards(s *status.Node, home topology.Region, shards []topolo
 		}
 		backend{n}.Submit(&call.Call{
 			Request: call.Request{
-				Kind: call.BoundedRead, Stream: call.Stream(rand.Uint64()), Slot: slot, Partition: keys[shard], NoMove: home != n.self.Region,
+				Kind: call.BoundedRead, Stream: call.Stream(rand.Uint64()), Slot: slot, Target: shard.Target(), Partition: keys[shard], NoMove: home != n.self.Region,
 				Program: command.Program{Commands: [][][]byte{{[]byte("EXISTS"), keys[shard]}}},
 			},
 			Uncounted: true, Done: func(c *call.Call) { ended <- c },
@@ -58,7 +58,7 @@ func (n *node) probeShards(s *status.Node, home topology.Region, shards []topolo
 	for left, timeout := len(shards), time.After(probeTime); left > 0; left-- {
 		select {
 		case c := <-ended:
-			if shard := cluster.ShardOf(c.Slot); c.Outcome != call.Answered {
+			if shard := cluster.Route(c.Slot, c.Target); c.Outcome != call.Answered {
 				causes[shard] = string(c.Reply)
 			} else if delete(causes, shard); c.Trip > 0 {
 				abroad = append(abroad, shard)
@@ -84,22 +84,22 @@ func (n *node) probe() status.Probe {
 		if !n.host.Directory().Membership().Present().Has(home) {
 			continue
 		}
-		probing.Go(func() { failed[home], _ = n.probeShards(new(status.Node), home, spreadShards(cluster, cluster.Shards)) })
+		probing.Go(func() { failed[home], _ = n.probeShards(new(status.Node), home, cluster.Map().Shards()) })
 	}
 	probing.Wait()
 	p := status.Probe{Region: cluster.Regions[n.self.Region], Answered: map[string]int{}}
 	for home, name := range cluster.Regions {
-		p.Answered[name] = cluster.Shards - failed[home]
+		p.Answered[name] = cluster.ShardCount() - failed[home]
 	}
 	return p
 }
 
 // probeKeys returns a key of each shard, whose first home is a region.
 func probeKeys(cluster *topology.Cluster, region topology.Region) [][]byte {
-	keys := make([][]byte, cluster.Shards)
-	for i, left := 0, len(keys); left > 0; i++ {
+	keys, holders := make([][]byte, cluster.MaxShards()), cluster.Map()
+	for i, left := 0, len(holders.Shards()); left > 0; i++ {
 		key := fmt.Appendf(nil, "%s/homestead-probe-%d", cluster.Regions[region], i)
-		if shard := cluster.ShardOf(partition.Slot(key)); keys[shard] == nil {
+		if shard := holders.ShardOf(partition.Slot(key)); keys[shard] == nil {
 			keys[shard] = key
 			left--
 		}
@@ -109,9 +109,10 @@ func probeKeys(cluster *topology.Cluster, region topology.Region) [][]byte {
 
 // spreadShards returns up to some number of the cluster's shards, evenly spaced.
 func spreadShards(cluster *topology.Cluster, most int) []topology.Shard {
-	shards := make([]topology.Shard, min(most, cluster.Shards))
+	all := cluster.Map().Shards()
+	shards := make([]topology.Shard, min(most, len(all)))
 	for i := range shards {
-		shards[i] = topology.Shard(i * cluster.Shards / len(shards))
+		shards[i] = all[i*len(all)/len(shards)]
 	}
 	return shards
 }

@@ -109,8 +109,8 @@ func (n *node) branchAt(slot topology.Slot) offload.Branch {
 	b := offload.Branch{Named: true, Slot: slot}
 	n.onHost(func() {
 		for _, c := range n.host.Cells() {
-			if c.Shard() == n.config.Cluster.ShardOf(slot) {
-				b.Since = uint32(c.Lanes().RolledBack() / 1000)
+			if n.config.Cluster.SlotsOf(c.Shard()).First == slot {
+				b.Since = uint32(max(c.Lanes().RolledBack(), c.Relay().Splits.Own().Arrival.Rollback) / 1000)
 			}
 		}
 	})
@@ -121,8 +121,10 @@ func (n *node) branchAt(slot topology.Slot) offload.Branch {
 func (n *node) servesBranch(b offload.Branch) (bool, error) {
 	cluster, since := n.config.Cluster, lane.Date(b.Since)*1000
 	for shard, key := range probeKeys(cluster, n.self.Region) {
-		if b.Named && cluster.SlotsOf(topology.Shard(shard)).First != b.Slot {
+		if b.Named && cluster.SlotsOf(topology.Shard(shard)).First != b.Slot || !b.Named && key == nil {
 			continue
+		} else if key == nil {
+			return false, errors.New("a new shard has yet to get its slots")
 		}
 		if later, err := n.rolledBackAfter(key, since+999); later || err != nil {
 			return false, err

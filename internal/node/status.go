@@ -24,7 +24,7 @@ func (n *node) status() status.Node {
 	}
 	var probed status.Node
 	if cluster := n.config.Cluster; n.config.IsGateway() {
-		n.probeShards(&probed, n.self.Region, spreadShards(cluster, cluster.Shards))
+		n.probeShards(&probed, n.self.Region, cluster.Map().Shards())
 	}
 	if n.reportFounding(&s) {
 		s.Waiting = append(s.Waiting, probed.Waiting...)
@@ -73,7 +73,7 @@ func (n *node) status() status.Node {
 
 func (n *node) roster() status.Roster {
 	cluster := n.config.Cluster
-	r := status.Roster{Cluster: cluster.ID, Shards: cluster.Shards, FoundingZones: map[string][]string{}, Stages: map[string]string{}}
+	r := status.Roster{Cluster: cluster.ID, Shards: cluster.ShardCount(), FoundingZones: map[string][]string{}, Stages: map[string]string{}}
 	if n.config.LinksFile != "" {
 		r.DevDir = filepath.Dir(n.config.LinksFile)
 	}

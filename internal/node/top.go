@@ -9,8 +9,8 @@ import (
 func (b backend) top() top.Report {
 	cluster := b.config.Cluster
 	p := top.Process{Name: b.self.Name, Region: cluster.Regions[b.self.Region], Gateway: b.config.IsGateway(), Clients: b.server.Stats().Connections}
-	for _, shard := range b.Layout().Shards {
-		if shard.Leader.Node == b.self.ID {
+	for _, shard := range cluster.Map().Shards() {
+		if b.Layout().Shards[shard].Leader.Node == b.self.ID {
 			p.Leads++
 		}
 	}

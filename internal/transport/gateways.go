@@ -133,6 +133,16 @@ func (t *Transport) dropOutdated() {
 // Gateways counts those that are connected.
 func (t *Transport) Gateways() int { return len(t.connectedGateways()) }
 
+// ServesGatewayBelow reports whether one that is connected cannot read some version.
+func (t *Transport) ServesGatewayBelow(version wire.Version) bool {
+	for _, channels := range t.connectedGateways() {
+		if wire.Version(channels[0].reads.Load()) < version {
+			return true
+		}
+	}
+	return false
+}
+
 func (t *Transport) connectedGateways() map[topology.NodeID][]*channel {
 	t.mu.RLock()
 	defer t.mu.RUnlock()

@@ -109,7 +109,7 @@ type Options struct {
 	// Format returns the version that the cluster writes in, and may be nil. Any
 	// goroutine may call it.
 	Format func() wire.Version
-	// FirstFormat is the same for the version that the cluster began in.
+	// FirstFormat is the same for the version that the cluster began in, or in which its shards were first split.
 	FirstFormat func() wire.Version
 	// BelowFloor, unless nil, reports that the node's cluster has had no order to rise to wire.Floor.
 	BelowFloor func() bool

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"math/bits"
 	"slices"
+	"sync/atomic"
 	"time"
 )
 
@@ -33,6 +34,9 @@ type Shard uint16
 // SlotRange is the slots from First up to, but not including, End.
 type SlotRange struct{ First, End Slot }
 
+// Has reports whether a slot is in the range.
+func (r SlotRange) Has(slot Slot) bool { return r.First <= slot && slot < r.End }
+
 // Node describes one storage process.
 type Node struct {
 	ID         NodeID
@@ -45,7 +49,7 @@ type Node struct {
 	ClusterAddr string
 }
 
-// Cluster describes a cluster as its file does. It is immutable.
+// Cluster describes a cluster as its file does. It is immutable, but for its Map.
 type Cluster struct {
 	// ID tells this cluster's nodes, disks and session tokens from another's.
 	ID      string
@@ -54,12 +58,15 @@ type Cluster struct {
 	Added int
 	// RTT is the expected round trip between each pair of regions. It only
 	// guides choices; no promise depends on it.
-	RTT    [][]time.Duration
-	Shards int
-	Nodes  []Node
+	RTT [][]time.Duration
+	// Shards is how many it was founded with. Room is how many doublings of those this process has sized its tables for.
+	Shards, Room int
+	Nodes        []Node
 	// Newcomers are the later nodes that this process's copy of the cluster's file
 	// lists. The directory knows of all that are running.
 	Newcomers []Node
+
+	split *atomic.Pointer[ShardMap] // nil without Room
 }
 
 // Founded returns the regions that the cluster began with, whether or not it still has them.
@@ -67,15 +74,6 @@ func (c *Cluster) Founded() []string { return c.Regions[:len(c.Regions)-c.Added]
 
 // WasAdded reports whether a region is not one of those.
 func (c *Cluster) WasAdded(region Region) bool { return int(region) >= len(c.Founded()) }
-
-// Map returns which shard holds each slot.
-func (c *Cluster) Map() ShardMap { return EvenShards(c.Shards) }
-
-// ShardOf returns the shard that holds a slot, by the cluster's map.
-func (c *Cluster) ShardOf(slot Slot) Shard { return c.Map().ShardOf(slot) }
-
-// SlotsOf returns the slots that a shard holds, by the cluster's map.
-func (c *Cluster) SlotsOf(shard Shard) SlotRange { return c.Map().SlotsOf(shard) }
 
 // RegionNamed looks a region up by its name.
 func (c *Cluster) RegionNamed(name string) (Region, bool) {

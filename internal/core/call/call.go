@@ -71,10 +71,12 @@ type Stream uint64
 
 // Request is what a call asks.
 type Request struct {
-	Kind      Kind
-	Stream    Stream
-	Round     Round
-	Slot      topology.Slot
+	Kind   Kind
+	Stream Stream
+	Round  Round
+	Slot   topology.Slot
+	// Target is set with After and Session, which mean nothing in another shard, and for a shard's own business. It is not encoded.
+	Target    topology.Target
 	Partition []byte
 	Program   command.Program
 	// After is what the caller's session has already seen of the shard.
@@ -88,8 +90,8 @@ type Request struct {
 	KeepPin bool
 	// Fenced has a Move fail unless the cluster's fence is up, so that a whole restore's cannot come after its end.
 	Fenced bool
-	// Founding says that a StartEmpty is for a new cluster, whose shards have had no history.
-	Founding bool
+	// Founding says that a StartEmpty is for a new shard, which has served nobody. With Again it may still have had a history.
+	Founding, Again bool
 	// Bulk says that it is one of many, whose sender would rather wait than be refused.
 	Bulk bool
 	// Promoted says that a StrongRead was asked for as a local one, and has that one's limits.

@@ -25,8 +25,11 @@ func (l *Lookups) Reset() {
 	l.Keys = l.Keys[:0]
 }
 
-// Cursors are those of a read with a session token: Request's Session, and Result's Cursor.
-type Cursors struct{ Session, Seen lane.Cursor }
+// Cursors are those of a read with a session token: Request's Session and Target, and Result's Cursor.
+type Cursors struct {
+	Session, Seen lane.Cursor
+	Target        topology.Target
+}
 
 // A Lookup stands in for a Read of one key.
 type Lookup struct {

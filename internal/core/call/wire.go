@@ -34,6 +34,9 @@ func (r *Request) Code(c *wire.Codec) {
 	if r.Kind == StartEmpty && c.Since(5) {
 		c.Bool(&r.Founding)
 	}
+	if r.Kind == StartEmpty && c.Since(8) {
+		c.Bool(&r.Again)
+	}
 	c.Require(r.Kind <= StartEmpty && r.Slot < topology.Slots && r.Region < topology.MaxRegions)
 }
 

@@ -15,6 +15,7 @@ import (
 	"github.com/homestead-db/homestead/internal/core/group"
 	"github.com/homestead-db/homestead/internal/core/lane"
 	"github.com/homestead-db/homestead/internal/core/relay"
+	"github.com/homestead-db/homestead/internal/core/split"
 	"github.com/homestead-db/homestead/internal/redis/command"
 )
 
@@ -103,6 +104,14 @@ func makeValid(value any) {
 		*v = call.Unknown
 	case *command.Mode:
 		*v = command.Atomic
+	case *split.Stage:
+		*v = split.Open
+	case *split.Phase:
+		*v = split.Closed
+	case *split.Op:
+		*v = split.Fill
+	case *split.Departure:
+		v.Child = 5
 	case *group.Members:
 		v.Voters = []topology.NodeID{4, 5, 6}
 	case *directory.Placement:

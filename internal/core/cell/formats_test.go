@@ -22,6 +22,8 @@ import (
 	"github.com/homestead-db/homestead/internal/core/receiver"
 	"github.com/homestead-db/homestead/internal/core/relay"
 	"github.com/homestead-db/homestead/internal/core/sequencer"
+	"github.com/homestead-db/homestead/internal/core/split"
+	"github.com/homestead-db/homestead/internal/redis/event"
 )
 
 // released is the last version that a release has written. Its bytes, and those of
@@ -56,6 +58,16 @@ func allKinds() (kinds []kind) {
 					return nil, errors.Join(err, fmt.Errorf("%d records", len(list)))
 				}
 				return list[0], nil
+			},
+		})
+	}
+	for _, of := range []reflect.Type{reflect.TypeFor[split.Record](), reflect.TypeFor[split.Step]()} {
+		kinds = append(kinds, kind{
+			"stored " + of.String(), of,
+			func(_ wire.Version, value wire.Value) []byte { return event.Encode(value) },
+			func(_ wire.Version, data []byte) (wire.Value, error) {
+				value := reflect.New(of).Interface().(wire.Value)
+				return value, event.Decode(data, value)
 			},
 		})
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/homestead-db/homestead/internal/core/flow"
 	"github.com/homestead-db/homestead/internal/core/forward"
 	"github.com/homestead-db/homestead/internal/core/lane"
+	"github.com/homestead-db/homestead/internal/core/split"
 	"github.com/homestead-db/homestead/internal/redis/command"
 	"github.com/homestead-db/homestead/internal/storage/store"
 )
@@ -21,6 +22,8 @@ func (c *Cell) Submit(servingTerm ServingTerm, r *forward.Request, now time.Dura
 		r.Owner.Returned(r)
 	case r.Kind.ForCell():
 		l.orders.Take(r)
+	case c.relay.Splits.Refuses(&r.Request):
+		r.Refuse(split.Moving)
 	default:
 		c.account.Count(balance.WriteCost, now)
 		c.forwarder.Submit(r, now)

@@ -37,14 +37,14 @@ func (c *Cell) counterFor(q command.CountRequest) *keycount.Counter {
 
 func (c *Cell) recount(q command.CountRequest) {
 	counter := c.counterFor(q)
-	if c.leader == nil || !counter.Begin(c.env.Now()) {
+	if c.leader == nil || !c.relay.Splits.Known || !counter.Begin(c.env.Now()) {
 		return
 	} else if q.Leftovers {
 		counter.Lose() // as entries do not say what they leave
 	}
-	snapshot := c.store().Snapshot()
+	snapshot, end := c.store().Snapshot(), c.relay.Splits.End
 	c.env.Background(func() {
 		defer snapshot.Close()
-		counter.End(q.Count(snapshot))
+		counter.End(q.Count(snapshot, end))
 	}, func() {})
 }

@@ -1,6 +1,7 @@
 package cell
 
 import (
+	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/core/lane"
 	"github.com/homestead-db/homestead/internal/core/sequencer"
@@ -78,7 +79,7 @@ func (f *Finder) Find(lookups *call.Lookups) {
 			continue
 		}
 		header, err := sequencer.HomeFrom(g.Header, s.cluster, l.Partition, l.hash)
-		if l.Ready = err == nil && header.Fence == 0 && !s.fenced.Has(header.Lane.Native()) && s.serves(header.Lane, l.Cursors); !l.Ready {
+		if l.Ready = err == nil && header.Fence == 0 && !s.fenced.Has(header.Lane.Native()) && s.serves(l.Slot, header.Lane, l.Cursors); !l.Ready {
 			continue
 		}
 		if l.Stored, l.Branch = g.Value, s.ancestry.Branch(); l.Stored != nil && !l.NoMove {
@@ -90,12 +91,12 @@ func (f *Finder) Find(lookups *call.Lookups) {
 
 // serves reports whether the source's copy of a lane is good enough for a session, or with nil for
 // a read that has none. It tells the session what that has then seen.
-func (s *source) serves(id lane.ID, q *call.Cursors) bool {
+func (s *source) serves(slot topology.Slot, id lane.ID, q *call.Cursors) bool {
 	if q == nil {
-		return s.shows(id, &unseen)
+		return s.shows(slot, id, &unseen)
 	}
 	marks, lost := s.ancestry.Marks(&s.seen, &q.Session)
-	if lost || !s.shows(id, &q.Session.Positions) {
+	if lost || !s.shows(slot, id, &q.Session.Positions) {
 		return false
 	}
 	q.Seen = lane.Cursor{Positions: s.seen, Marks: marks}

@@ -10,6 +10,7 @@ import (
 	"github.com/homestead-db/homestead/internal/core/group"
 	"github.com/homestead-db/homestead/internal/core/lane"
 	"github.com/homestead-db/homestead/internal/core/snapshot"
+	"github.com/homestead-db/homestead/internal/core/split"
 	"github.com/homestead-db/homestead/internal/core/stream"
 )
 
@@ -20,6 +21,7 @@ func (c *Cell) Stream() *stream.Server { return c.stream }
 type streamed struct{ *Cell }
 
 func (s streamed) Snapshot() snapshot.Source { return s.store().Snapshot() }
+func (s streamed) Splits() *split.State      { return &s.relay.Splits }
 func (s streamed) Leader() topology.NodeID   { return s.group.Leader() }
 
 func (s streamed) Unfit() string {

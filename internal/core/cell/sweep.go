@@ -98,10 +98,10 @@ func (l *leader) ownedLanes() (lanes topology.RegionSet) {
 
 // overdueKeys leaves what each deletion will read in memory, so that none has to wait among users' calls.
 func (l *leader) overdueKeys(now time.Duration) step {
-	data, owned := l.store(), l.ownedLanes()
+	data, owned, slots := l.store(), l.ownedLanes(), l.relay.Splits.Served()
 	date, _ := l.clock.Date(now) // if it is unknown, nothing is overdue
 	return func(from *command.SweepCursor, limit int) func() int {
-		keys, err := command.OverdueKeys(data, l.cluster.SlotsOf(l.shard), from, limit, date.Earliest.Milliseconds())
+		keys, err := command.OverdueKeys(data, slots, from, limit, date.Earliest.Milliseconds())
 		var tx store.Tx
 		var own [][]byte
 		for i := 0; i < len(keys) && err == nil; i++ {
@@ -134,10 +134,10 @@ func (l *leader) reap(keys [][]byte) int {
 }
 
 func (l *leader) vacantHeaders() step {
-	data, owned := l.store(), l.ownedLanes()
+	data, owned, slots := l.store(), l.ownedLanes(), l.relay.Splits.Served()
 	return func(from *command.SweepCursor, limit int) func() int {
 		// Damage is the store's to note, and what was found before it stands.
-		names, _ := command.VacantPartitions(data, l.cluster.SlotsOf(l.shard), from, limit, func(h partition.Header) bool {
+		names, _ := command.VacantPartitions(data, slots, from, limit, func(h partition.Header) bool {
 			return owned.Has(h.Lane.Native()) && !h.Pinned
 		})
 		return func() int { return l.vacateIdle(names) }

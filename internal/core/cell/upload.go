@@ -55,7 +55,7 @@ func (c *Cell) uploadTo(region topology.Region, m *snapshot.Request, summary *la
 	reached, data := c.lanes.Applied(), c.store().Snapshot()
 	var source snapshot.Source = data
 	if merging {
-		source = snapshot.Ahead(data, c.cluster, reached, m.Merging)
+		source = snapshot.Ahead(data, c.cluster, c.shard, reached, m.Merging)
 	}
 	return c.upload(source, c.receiver.Checkpoint(summary), func() group.Index {
 		if c.leader != nil && region != c.self.Region {
@@ -114,6 +114,7 @@ func (c *Cell) Close() {
 	}
 	c.sender.Close()
 	c.stream.Close()
+	c.relay.Close()
 	c.dispute.Close()
 	if c.leader != nil {
 		c.leader.load.Close()

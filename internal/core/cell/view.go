@@ -29,7 +29,8 @@ type view struct {
 type spell struct {
 	servingTerm ServingTerm
 	era         clock.Era
-	number      uint64 // within the leader's term
+	number      uint64        // within the leader's term
+	end         topology.Slot // of the slots that it serves
 }
 
 // publish replaces the view, if it has changed.
@@ -42,7 +43,7 @@ func (l *leader) publish() {
 	if old == nil {
 		l.spells++
 	}
-	v := view{spell: spell{l.servingTerm, l.clock.Era(), l.spells}, policy: l.policy, applied: l.lanes.Applied(), leaseEnd: l.group.LeaseEnd()}
+	v := view{spell: spell{l.servingTerm, l.clock.Era(), l.spells, l.relay.Splits.End}, policy: l.policy, applied: l.lanes.Applied(), leaseEnd: l.group.LeaseEnd()}
 	// A region that hears the others but cannot answer stays fresh. It refuses reads
 	// all the same, so that its callers move to one that also takes their writes.
 	isolated := l.replicator.Isolated()
@@ -68,9 +69,9 @@ type basis struct {
 	at time.Duration
 }
 
-// shows reports whether a lane is fresh enough, and has all that a session has seen.
-func (b basis) shows(id lane.ID, after *lane.Vector) bool {
-	return b.at < b.until[id] && b.applied[id] >= after[id]
+// shows reports whether a slot is served, and a lane is fresh enough and has all that a session has seen.
+func (b basis) shows(slot topology.Slot, id lane.ID, after *lane.Vector) bool {
+	return slot < b.end && b.at < b.until[id] && b.applied[id] >= after[id]
 }
 
 // stands is the one check between a local read's last look at the data and its reply. It reports

@@ -12,7 +12,8 @@
 // spread by gossip among a fixed number of peers (gossip.go).
 //
 // From those it works out where clients should send each shard's requests (layout.go).
-// The records also settle which format the cluster writes in (format.go), and which regions it has (regions.go).
+// The records also settle which format the cluster writes in (format.go), and which regions (regions.go)
+// and shards (shards.go) it has.
 //
 // A Directory is a state machine without goroutines.
 package directory
@@ -28,6 +29,7 @@ import (
 	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/core/group"
+	"github.com/homestead-db/homestead/internal/core/split"
 	"github.com/homestead-db/homestead/internal/core/watches"
 )
 
@@ -86,11 +88,12 @@ type Directory struct {
 	watches    watches.Exchange // which has no ledger until it is needed
 	moves      moves
 	outdated   outdated
+	shards     shards
 }
 
 // New returns a directory with the saved records, or else the founding ones.
 func New(cfg Config) *Directory {
-	d := &Directory{Config: cfg, table: newTable(cfg.Cluster.Shards), moves: newMoves(cfg.Cluster.Shards, cfg.Env.Now())}
+	d := &Directory{Config: cfg, table: newTable(cfg.Cluster.MaxShards()), moves: newMoves(cfg.Cluster.MaxShards(), cfg.Env.Now())}
 	d.filed = make(map[topology.NodeID]bool)
 	for _, n := range slices.Concat(cfg.Cluster.Nodes, cfg.Cluster.Newcomers) {
 		d.filed[n.ID] = n.PeerAddr != ""
@@ -104,7 +107,7 @@ func New(cfg Config) *Directory {
 			d.Logger.Warn("ignoring the saved directory, which other nodes will supply", "error", err)
 		}
 		for _, r := range saved {
-			if r.fits(d.Cluster) {
+			if d.hasRoomFor(r) {
 				d.records[r.Region] = r
 			}
 		}
@@ -124,6 +127,7 @@ func (d *Directory) Tick() {
 	d.tickGossip(now)
 	d.tickManager(now)
 	d.tickAmendments(now)
+	d.tickShards()
 	d.tickLayout(now)
 	if len(d.Saved) == 0 && d.Save != nil {
 		// Once, at the first start. The founding records have the nodes' addresses, which a later file may not.
@@ -140,7 +144,7 @@ func (d *Directory) Tick() {
 // adopt takes on a record, if it is news.
 func (d *Directory) adopt(r *Record) {
 	d.HearOfRegions(r.Membership)
-	if !r.fits(d.Cluster) || r.Version <= d.records[r.Region].Version && !d.outlived(r.Region) {
+	if !d.hasRoomFor(r) || r.Version <= d.records[r.Region].Version && !d.outlived(r.Region) {
 		return
 	}
 	if d.gossip.aheadSince[r.Region] = 0; r.Region == d.Self.Region {
@@ -161,6 +165,7 @@ func (d *Directory) publish() {
 	d.published.Store(new(slices.Clone(d.records)))
 	d.noteResidence()
 	d.publishMembership()
+	d.noteShards()
 	addresses := make(map[topology.NodeID]topology.Node)
 	for _, r := range d.records {
 		for _, n := range r.Nodes {
@@ -203,6 +208,9 @@ func (d *Directory) Informed() bool { return d.gossip.caughtUp && d.local().node
 // Plan returns the plan for a cell of this region.
 func (d *Directory) Plan(shard topology.Shard) group.Plan {
 	cells := d.local().Cells
+	if int(shard) >= len(cells) {
+		return group.Plan{}
+	}
 	plan := group.Plan{Number: d.local().Version, Settled: cells[shard].Settled, Wanted: cells[shard].Wanted}
 	for i := range cells[:shard] {
 		if cells[i].Wanted[0] == plan.Wanted[0] {
@@ -213,12 +221,15 @@ func (d *Directory) Plan(shard topology.Shard) group.Plan {
 }
 
 // Claim says that this node holds a cell's lease. It wants a call before each Tick.
-func (d *Directory) Claim(shard topology.Shard, members group.Members, regions membership.Membership) {
+func (d *Directory) Claim(shard topology.Shard, members group.Members, regions membership.Membership, progress split.Progress) {
+	if int(shard) < d.Cluster.Shards {
+		progress = split.Progress{}
+	}
 	if d.plans(shard) {
 		d.manager.appointed = true
 	}
-	if known := d.table.leads[shard]; known.Leader != d.Self.ID || known.Members.Rank() != members.Rank() || known.Membership != regions {
-		d.table.noteLead(Lead{Shard: shard, Serial: known.Serial + 1, Leader: d.Self.ID, Members: members, Membership: regions})
+	if known := d.table.leads[shard]; known.Leader != d.Self.ID || known.Members.Rank() != members.Rank() || known.Membership != regions || known.Progress != progress {
+		d.table.noteLead(Lead{Shard: shard, Serial: known.Serial + 1, Leader: d.Self.ID, Members: members, Membership: regions, Progress: progress})
 	}
 }
 
@@ -233,5 +244,5 @@ func (d *Directory) absent(id topology.NodeID) bool { return d.table.absence(id)
 
 // Stuck reports whether too many members of a cell of this region are down for it to elect a leader. Any goroutine may call it.
 func (d *Directory) Stuck(shard topology.Shard) bool {
-	return d.hearsNoNode() || d.Record(d.Self.Region).Cells[shard].stuck(d.absent)
+	return d.hearsNoNode() || d.Record(d.Self.Region).Cell(shard).stuck(d.absent)
 }

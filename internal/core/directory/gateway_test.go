@@ -6,6 +6,7 @@ import (
 
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/group"
+	"github.com/homestead-db/homestead/internal/core/split"
 )
 
 func TestAGatewayThatOutlivesARestoreTeachesNodesNothing(t *testing.T) {
@@ -14,7 +15,7 @@ func TestAGatewayThatOutlivesARestoreTeachesNodesNothing(t *testing.T) {
 	restored := gateway.local().Cells[0].Settled
 	later := group.Members{RecoveryGeneration: 2, Version: 1 << 40, Voters: []topology.NodeID{4, 5, 6}}
 	record := gateway.local().clone()
-	record.Version, record.Cells[0] = 9, Placement{later, later.Voters}
+	record.Version, record.Cells[0] = 9, Placement{Settled: later, Wanted: later.Voters}
 	gateway.adopt(record)
 	gateway.table.noteLead(Lead{Shard: 0, Serial: 7, Leader: 5, Members: later})
 
@@ -25,7 +26,7 @@ func TestAGatewayThatOutlivesARestoreTeachesNodesNothing(t *testing.T) {
 			t.Fatalf("node %d would settle the cell on %+v", m.Self.ID, planned.Cells[0].Settled)
 		}
 	}
-	nodes[0].Claim(0, restored, 0)
+	nodes[0].Claim(0, restored, 0, split.Progress{})
 	c.within(2*outlivedTime, "the restored cell", func(m *member) bool {
 		return m.Record(0).Version == 0 && (m.Self.Region != 0 || m.Leader(0) == 1)
 	})

@@ -89,6 +89,7 @@ func (d *Directory) Receive(from topology.NodeID, message wire.Value) {
 			d.table.noteKept(k)
 		}
 		d.declareItself(now)
+		d.tickShards()
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/core/group"
+	"github.com/homestead-db/homestead/internal/core/split"
 	"github.com/homestead-db/homestead/internal/core/watches"
 )
 
@@ -113,7 +114,7 @@ func TestNewsReachesALargeClusterQuickly(t *testing.T) {
 	c := newCrowd(t, 250)
 	c.run(time.Second)
 	leader := c.members[7]
-	leader.Claim(5, group.Members{Voters: []topology.NodeID{7, 8, 9}}, 0)
+	leader.Claim(5, group.Members{Voters: []topology.NodeID{7, 8, 9}}, 0, split.Progress{})
 	led := func(m *member) bool { return m.Self.Region != 0 || m.Leader(5) == 8 }
 	c.within(200*time.Millisecond, "a new leader", led)
 	c.start(topology.Node{ID: 501}, true)
@@ -162,7 +163,7 @@ func TestNoNodeIsLostInAGreatOutage(t *testing.T) {
 			m.dead = true
 		}
 		for range 10 * time.Second / tick {
-			manager.Claim(0, group.Members{Voters: []topology.NodeID{4, 5, 6}}, 0)
+			manager.Claim(0, group.Members{Voters: []topology.NodeID{4, 5, 6}}, 0, split.Progress{})
 			manager.amendments = nil // there is no store to answer them
 			c.run(tick)
 		}

@@ -64,8 +64,8 @@ func (d *Directory) publishLayout(now time.Duration) {
 	l.record, l.digest, l.reviewAt = d.local(), d.table.digest, math.MaxInt64
 	old := d.Layout()
 	if old == nil {
-		old, l.settledAt = &topology.Layout{Shards: make([]topology.ShardLayout, d.Cluster.Shards)}, make([]time.Duration, d.Cluster.Shards)
-		l.orphanedUntil = make([]time.Duration, d.Cluster.Shards)
+		old, l.settledAt = &topology.Layout{Shards: make([]topology.ShardLayout, d.Cluster.MaxShards())}, make([]time.Duration, d.Cluster.MaxShards())
+		l.orphanedUntil = make([]time.Duration, d.Cluster.MaxShards())
 	}
 	failed := d.failedWatchers()
 	next, keepers := &topology.Layout{Serial: old.Serial + 1, Direct: d.direct()}, d.keepers()
@@ -85,6 +85,11 @@ func (d *Directory) publishLayout(now time.Duration) {
 	}
 	for i, was := range old.Shards {
 		shard := topology.Shard(i)
+		if holder := d.Cluster.ShardOf(d.Cluster.SlotsOf(shard).First); holder != shard { // it has no slots yet
+			next.Shards = append(next.Shards, next.Shards[holder])
+			l.settledAt[shard], l.orphanedUntil[shard] = l.settledAt[holder], l.orphanedUntil[holder]
+			continue
+		}
 		leader, primary := d.Leader(shard), d.primary(shard)
 		s := topology.ShardLayout{Leader: d.anyKeyPort(leader), Primary: d.clusterPort(primary), Kept: keepers[shard], Phase: topology.Settled, Turned: was.Turned}
 		if s.Primary != was.Primary || !maps.Equal(s.Kept, was.Kept) {
@@ -140,7 +145,7 @@ func (d *Directory) standIn(shard topology.Shard) topology.NodeID {
 
 func (d *Directory) standInAmong(shard topology.Shard, fit func(topology.NodeID) bool) topology.NodeID {
 	r := d.local()
-	holders := r.Cells[shard].Holders()
+	holders := r.Cell(shard).Holders()
 	if i := slices.IndexFunc(holders, fit); i >= 0 {
 		return holders[i]
 	}

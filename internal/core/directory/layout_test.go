@@ -8,6 +8,7 @@ import (
 
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/base/wire"
+	"github.com/homestead-db/homestead/internal/core/split"
 )
 
 // newPortedCrowd's nodes all have cluster ports, and the first leads shard 0.
@@ -29,7 +30,7 @@ func newPortedCrowd(t *testing.T) *crowd {
 
 func (c *crowd) lead(id topology.NodeID) {
 	m := c.members[id-1]
-	m.Claim(0, m.local().Cells[0].Settled, 0)
+	m.Claim(0, m.local().Cells[0].Settled, 0, split.Progress{})
 }
 
 func (c *crowd) expectShard(leader, primary topology.NodeID, phase topology.Phase) {

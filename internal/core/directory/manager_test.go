@@ -6,6 +6,7 @@ import (
 
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/base/wire"
+	"github.com/homestead-db/homestead/internal/core/split"
 )
 
 func TestAnotherLeaderPlansWhileTheRecordsCellLacksAQuorum(t *testing.T) {
@@ -20,7 +21,7 @@ func TestAnotherLeaderPlansWhileTheRecordsCellLacksAQuorum(t *testing.T) {
 		for shard := range topology.Shard(c.cluster.Shards) {
 			watcher.manager.appointed = false
 			if p := &watcher.local().Cells[shard]; shard != first && !p.stuck(watcher.Down) {
-				if watcher.Claim(shard, p.Settled, 0); watcher.manager.appointed {
+				if watcher.Claim(shard, p.Settled, 0, split.Progress{}); watcher.manager.appointed {
 					planners++
 				}
 			}
@@ -57,7 +58,7 @@ func TestAStoppedStandbyIsSoonUnlisted(t *testing.T) {
 	manager.adopt(next)
 	standby.dead, c.members[2].dead = true, true
 	for range 6 * time.Second / tick {
-		manager.Claim(c.cluster.ShardOf(recordSlot), next.Cells[0].Settled, 0)
+		manager.Claim(c.cluster.ShardOf(recordSlot), next.Cells[0].Settled, 0, split.Progress{})
 		manager.amendments = nil // there is no store to answer them
 		c.run(tick)
 	}

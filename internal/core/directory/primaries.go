@@ -123,6 +123,8 @@ func (d *Directory) keepers() map[topology.Shard]map[topology.Slot]topology.Endp
 func (d *Directory) primary(shard topology.Shard) topology.NodeID {
 	if named := d.table.primaries[shard].Node; d.up(named) {
 		return named
+	} else if parent := d.Cluster.ParentOf(shard); named == 0 && parent != shard { // whose primary has the watches of a new shard's slots
+		return d.primary(parent)
 	}
 	if leader := d.Leader(shard); d.up(leader) {
 		return leader
@@ -139,12 +141,13 @@ func (d *Directory) takeAndYield(watched func(topology.Slot) bool) {
 	kept := slices.DeleteFunc(slices.Clone(d.keptBy(self)), func(s topology.Slot) bool { return !watched(s) })
 	for shard := range topology.Shard(len(t.primaries)) {
 		known, leader := t.primaries[shard], d.Leader(shard)
+		slots, open := d.Cluster.Map().SlotsOf(shard)
 		switch {
-		case leader == 0 || d.primary(shard) != self: // without a leader's name, it has yet to hear anything
+		case !open || leader == 0 || d.primary(shard) != self: // without a leader's name, it has yet to hear anything
 		case known.Node != self:
 			t.notePrimary(Primary{Shard: shard, Serial: known.Serial + 1, Node: self})
 		case leader != self && d.up(leader):
-			for slots := d.Cluster.SlotsOf(shard); slots.First < slots.End; slots.First++ {
+			for ; slots.First < slots.End; slots.First++ {
 				if watched(slots.First) {
 					kept = append(kept, slots.First)
 				}

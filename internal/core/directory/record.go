@@ -14,6 +14,7 @@ import (
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/core/group"
+	"github.com/homestead-db/homestead/internal/core/split"
 )
 
 // maxNodes bounds a region's nodes, and so the size of its record.
@@ -49,6 +50,8 @@ type Node struct {
 	Reads wire.Version
 	// Added is how many regions its file lists beyond the founding ones.
 	Added int
+	// Room is for how many doublings of the shards it has.
+	Room int
 }
 
 // A Placement says where a cell is, and where it is going.
@@ -57,6 +60,8 @@ type Placement struct {
 	Settled group.Members
 	// Wanted has the preferred leader first.
 	Wanted []topology.NodeID
+	// Stage is split.Filled or split.Done once a new shard is known to have come that far.
+	Stage split.Stage
 }
 
 // Moving reports whether the cell has yet to reach the wanted nodes.
@@ -81,6 +86,16 @@ func (p *Placement) Holders() []topology.NodeID {
 	return holders
 }
 
+// Cell returns a shard's placement, which is empty until the region has heard of the shard.
+func (r *Record) Cell(shard topology.Shard) *Placement {
+	if int(shard) >= len(r.Cells) {
+		return &unplaced
+	}
+	return &r.Cells[shard]
+}
+
+var unplaced Placement
+
 // Places reports whether a node may have a replica of any cell.
 func (r *Record) Places(id topology.NodeID) bool {
 	return slices.ContainsFunc(r.Cells, func(p Placement) bool { return slices.Contains(p.Holders(), id) })
@@ -93,7 +108,7 @@ func foundingRecord(cluster *topology.Cluster, region topology.Region) *Record {
 	}
 	slices.SortFunc(r.Nodes, func(a, b Node) int { return cmp.Compare(a.ID, b.ID) })
 	for _, founders := range cluster.Founders(region) {
-		r.Cells = append(r.Cells, Placement{group.Members{Voters: founders}, founders})
+		r.Cells = append(r.Cells, Placement{Settled: group.Members{Voters: founders}, Wanted: founders})
 	}
 	return r
 }
@@ -117,12 +132,18 @@ func (r *Record) Code(c *wire.Codec) {
 		if c.Since(regionsSince) {
 			wire.Int(c, &n.Added)
 		}
+		if c.Since(split.Since) {
+			wire.Int(c, &n.Room)
+		}
 		c.Require(n.Region == r.Region)
 	})
 	wire.Slice(c, &r.Cells, topology.Slots, func(p *Placement, c *wire.Codec) {
 		p.Settled.Code(c)
 		wire.Ints(c, &p.Wanted, topology.CellSize)
-		c.Require(p.Settled.Steady() && len(p.Wanted) == topology.CellSize)
+		if c.Since(split.Since) {
+			wire.Int(c, &p.Stage)
+		}
+		c.Require(p.Settled.Steady() && len(p.Wanted) == topology.CellSize && p.Stage <= split.Done)
 	})
 	codeVersion(c, &r.Format)
 	if c.Since(5) {
@@ -161,7 +182,7 @@ func codeVersion(c *wire.Codec, v *wire.Version) {
 // fits reports whether a record from elsewhere can be this cluster's.
 func (r *Record) fits(cluster *topology.Cluster) bool {
 	unknown := func(id topology.NodeID) bool { return r.node(id) == nil }
-	return int(r.Region) < len(cluster.Regions) && len(r.Cells) == cluster.Shards &&
+	return int(r.Region) < len(cluster.Regions) && len(r.Cells) == cluster.Shards<<r.splits(cluster) &&
 		!slices.ContainsFunc(r.Cells, func(p Placement) bool { return slices.ContainsFunc(p.Wanted, unknown) })
 }
 

@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 
@@ -85,6 +86,14 @@ func (d *Directory) words(o Order) string {
 	return "remove " + d.Cluster.Regions[o.Region]
 }
 
+// commandOf returns the one that gives a stored order.
+func commandOf(words []byte) string {
+	if bytes.HasPrefix(words, []byte(splitWords)) {
+		return "homestead shards " + string(words)
+	}
+	return "homestead regions " + string(words)
+}
+
 // check returns a Refusal if the regions' stages rule an order out.
 func (d *Directory) check(o Order) error {
 	m, name := d.Membership(), d.Cluster.Regions[o.Region]
@@ -96,6 +105,8 @@ func (d *Directory) check(o Order) error {
 	case m.Stage(d.Self.Region) != membership.Member || !o.Add && o.Region == d.Self.Region:
 		return Refuse("it must be given in a region that is a member, and is to stay one")
 	case m.Reached(o.stage()).Has(o.Region):
+	case o.Add && d.splitting():
+		return Refuse("the shards are still being split: see `homestead shards`")
 	case o.Add && m.Changing() != 0:
 		return Refuse("another region is still being added or removed: see `homestead regions`")
 	case !o.Add && m.Homes().Has(o.Region) && m.Staying().Len() <= membership.FewestRegions:
@@ -143,16 +154,24 @@ func (d *Directory) Give(o Order, done func(error)) {
 		done(Refuse("these nodes are not known to run with a topology.toml that lists the region: %s. Any that is no longer described must be described and started, and can be replaced afterwards", briefly(names)))
 		return
 	}
-	name, key := d.orderKey(m)
+	d.claim(words, func(r *Record) { r.Membership = r.Membership.Merge(m.With(o.Region, o.stage())) }, done)
+}
+
+// claim gives an order the next number, unless another has that, and then stores it in the region's record.
+func (d *Directory) claim(words string, store func(*Record), done func(error)) {
+	name, key := d.orderKey(d.Membership())
+	m, stages := d.Membership(), slices.Clone(d.shards.stages)
 	claim := [][][]byte{{[]byte("SET"), key, []byte(words), []byte("NX"), []byte("GET")}}
 	d.submit(name, call.Write, claim, func(replies resp.Value, err error) {
 		if err != nil {
 			done(err)
 		} else if first := replies.Next(); first.Kind != resp.Null && string(first.Bytes) != words {
-			done(Refuse("`homestead regions %s` came first: repeat that, and then this", first.Bytes))
+			done(Refuse("`%s` came first: repeat that, and then this", commandOf(first.Bytes)))
 		} else {
 			d.Amend(func(r *Record) error {
-				r.Membership = r.Membership.Merge(m.With(o.Region, o.stage()))
+				r.Membership = r.Membership.Merge(m) // whoever hears of an order must hear of all before it
+				r.noteShards(d.Cluster, stages)
+				store(r)
 				return nil
 			}, done)
 		}
@@ -162,7 +181,7 @@ func (d *Directory) Give(o Order, done func(error)) {
 // orderKey returns that of the first order that a membership lacks, and its partition.
 func (d *Directory) orderKey(m membership.Membership) (name, key []byte) {
 	name = partition.Reserved(d.Cluster.Regions[0])
-	return name, fmt.Appendf(nil, "%sorder%d", name, m.Orders())
+	return name, fmt.Appendf(nil, "%sorder%d", name, m.Orders()+d.Cluster.Splits())
 }
 
 // ConfirmLanes tells done which regions have lanes, or an error unless that is sure to be all as of this call.
@@ -176,7 +195,7 @@ func (d *Directory) ConfirmLanes(done func(topology.RegionSet, error)) {
 	d.submit(name, call.StrongRead, [][][]byte{{[]byte("GET"), key}}, func(replies resp.Value, err error) {
 		if err == nil {
 			if order := replies.Next(); order.Kind != resp.Null {
-				err = fmt.Errorf("`homestead regions %s` has just been given, or was interrupted and must be repeated", order.Bytes)
+				err = fmt.Errorf("`%s` has just been given, or was interrupted and must be repeated", commandOf(order.Bytes))
 			}
 		}
 		done(m.Lanes(), err)
@@ -202,7 +221,7 @@ func (d *Directory) Regions() (all []RegionStatus) {
 		if m.Stage(region) == membership.Listed {
 			s.Unlisting = d.unlisting(Order{Region: region, Add: true})
 		} else if m.Changing().Has(region) {
-			for _, l := range d.table.leads {
+			for _, l := range d.table.leads[:d.Cluster.ShardCount()] {
 				s.Shards[m.Merge(l.Membership).Stage(region).String()]++
 			}
 		}

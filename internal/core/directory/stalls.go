@@ -40,7 +40,7 @@ func firstOutside(list, of []topology.NodeID) topology.NodeID {
 
 // Stalled says that a node cannot join a cell. It may be repeated at every tick.
 func (d *Directory) Stalled(shard topology.Shard, node topology.NodeID) {
-	if len(d.amendments) > 0 || d.local().Cells[shard].newcomer() != node || d.avoids(node) {
+	if len(d.amendments) > 0 || d.local().Cell(shard).newcomer() != node || d.avoids(node) {
 		return
 	}
 	d.Logger.Warn("withdrawing a move, as the new member has no room or does not answer", "shard", shard, "member", d.local().node(node).Name)
@@ -51,7 +51,7 @@ func (d *Directory) Stalled(shard topology.Shard, node topology.NodeID) {
 }
 
 func (r *Record) withdraw(shard topology.Shard, node topology.NodeID) {
-	p := &r.Cells[shard]
+	p := r.Cell(shard)
 	if former := firstOutside(p.Settled.Voters, p.Wanted); p.newcomer() == node && r.node(former) != nil {
 		p.replace(node, former)
 	}
@@ -89,7 +89,7 @@ func (p *Placement) replace(from, to topology.NodeID) {
 func (d *Directory) noteMoves(old, next *Record) {
 	m, now := &d.moves, d.Env.Now()
 	for shard := range next.Cells {
-		was, is := old.Cells[shard].newcomer(), next.Cells[shard].newcomer()
+		was, is := old.Cell(topology.Shard(shard)).newcomer(), next.Cells[shard].newcomer()
 		if was == is {
 			continue
 		}

@@ -13,6 +13,7 @@ import (
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/core/group"
+	"github.com/homestead-db/homestead/internal/core/split"
 )
 
 // A table holds what changes too fast for a record: who leads each of the
@@ -41,6 +42,8 @@ type Lead struct {
 	Members group.Members
 	// Membership is what the cell has committed.
 	Membership membership.Membership
+	// Progress is that of a shard which a split has made.
+	Progress split.Progress
 }
 
 // Code implements wire.Value.
@@ -51,6 +54,9 @@ func (l *Lead) Code(c *wire.Codec) {
 	l.Members.Code(c)
 	if c.Since(regionsSince) {
 		l.Membership.Code(c)
+	}
+	if c.Since(split.Since) {
+		l.Progress.Code(c)
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/homestead-db/homestead/internal/core/group"
 	"github.com/homestead-db/homestead/internal/core/health"
 	"github.com/homestead-db/homestead/internal/core/router"
+	"github.com/homestead-db/homestead/internal/core/split"
 	"github.com/homestead-db/homestead/internal/sys/prefetch"
 )
 
@@ -75,6 +76,7 @@ type report struct {
 	leaseEnd            time.Duration
 	members             group.Members
 	membership          membership.Membership
+	progress            split.Progress
 	learnerStalled      bool
 	silentWitness       topology.NodeID
 }
@@ -123,7 +125,7 @@ func (a *actor) run(turnEnd time.Duration) {
 		g := c.Group()
 		r.behind, r.urgency, r.hedgeAt, r.commitTime = g.Behind(), c.Urgency(), g.HedgeAt(), g.CommitTime()
 		r.leaseEnd, r.members = g.LeaseEnd(), g.Members()
-		r.leads, r.membership = g.Leader() == a.host.cfg.Self.ID, c.Lanes().Membership
+		r.leads, r.membership, r.progress = g.Leader() == a.host.cfg.Self.ID, c.Lanes().Membership, c.Relay().Splits.Progress()
 		r.learnerStalled, r.silentWitness = r.members.Learner != 0 && c.LearnerStalled(), g.SilentWitness()
 	}
 	if r.idle || o.tick {

@@ -13,7 +13,7 @@ func (h *Host) openShards() {
 	if h.cfg.Limits.Budget == nil {
 		h.cfg.Limits.Budget = budget.For(0)
 	}
-	h.shards = make([]shard, h.cfg.Cluster.Shards)
+	h.shards = make([]shard, h.cfg.Cluster.MaxShards())
 	h.router = router.New(h.cfg.Cluster, h.cfg.Self, h.cfg.Limits.Budget, h.env.Now(), func(id topology.Shard) router.Env { return routerEnv{&h.shards[id]} })
 	for id := range topology.Shard(len(h.shards)) {
 		h.shards[id].init(h, id)
@@ -26,7 +26,7 @@ func (h *Host) openCells() error {
 		return nil
 	}
 	h.cfg.Marks.Bind(uint64(h.founding.ID()))
-	for shard := range topology.Shard(h.cfg.Cluster.Shards) {
+	for shard := range topology.Shard(h.cfg.Cluster.MaxShards()) {
 		if err := h.openCell(shard, h.directory.Plan(shard).Settled); err != nil {
 			return err
 		}

@@ -30,7 +30,7 @@ func (h *Host) tickDirectory(now time.Duration) {
 	for _, c := range h.cells {
 		r := h.shards[c.Shard()].lastReport()
 		if now < r.leaseEnd {
-			h.directory.Claim(c.Shard(), r.members, r.membership)
+			h.directory.Claim(c.Shard(), r.members, r.membership, r.progress)
 		}
 		if r.learnerStalled {
 			h.directory.Stalled(c.Shard(), r.members.Learner)
@@ -54,7 +54,7 @@ func (h *Host) noteUnlistedSender(message wire.Value) {
 }
 
 func (h *Host) placement(region topology.Region, shard topology.Shard) *directory.Placement {
-	return &h.directory.Record(region).Cells[shard]
+	return h.directory.Record(region).Cell(shard)
 }
 
 // Placed reports whether the node knows which replicas it is to have, and has opened them. It is for an Exclusive task.

@@ -29,6 +29,11 @@ func (h *Host) Founding() *founding.Member { return h.founding }
 
 func (e cellEnv) Unfinished() bool { return e.host.founding.Unfinished() }
 
+func (e cellEnv) Unopened() bool {
+	_, open := e.host.cfg.Cluster.Map().SlotsOf(e.id)
+	return !open
+}
+
 func (e cellEnv) Founding() uint64 { return uint64(e.host.founding.ID()) }
 
 func (h *Host) founded() bool { return h.founding.ID() != 0 }

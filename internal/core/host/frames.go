@@ -73,11 +73,12 @@ func (h *Host) Accept(from topology.NodeID, frame []byte, events []Event) ([]Eve
 		events = append(events, Event{from: from})
 		e := &events[len(events)-1]
 		codeMessage(&c, &e.shard, &e.message)
-		if c.Require(int(e.shard) < len(h.byShard)); c.Err() != nil {
+		if c.Require(e.shard < topology.Slots); c.Err() != nil {
 			events = events[:len(events)-1]
 			break
-		}
-		if ours {
+		} else if int(e.shard) >= len(h.byShard) { // this process has yet to make room for it
+			events = events[:len(events)-1]
+		} else if ours {
 			h.clockProbe(e)
 		}
 	}

@@ -18,7 +18,7 @@ func (e healthEnv) Probe(node topology.NodeID) { e.askTime(node) }
 
 // Witnesses are the holders of one shard, which differs from node to node.
 func (e healthEnv) Witnesses(region topology.Region) []topology.NodeID {
-	return e.Holders(region, topology.Shard(int(e.cfg.Self.ID)%len(e.byShard)))
+	return e.Holders(region, topology.Shard(int(e.cfg.Self.ID)%e.cfg.Cluster.Shards))
 }
 
 func (e healthEnv) StoreLatency() latency.Reading { return e.cfg.Store.Latency() }

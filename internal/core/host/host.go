@@ -141,7 +141,7 @@ type Host struct {
 
 // New opens a host.
 func New(cfg Config) (*Host, error) {
-	h := &Host{cfg: cfg, env: cfg.Env, byShard: make([]atomic.Pointer[cell.Cell], cfg.Cluster.Shards)}
+	h := &Host{cfg: cfg, env: cfg.Env, byShard: make([]atomic.Pointer[cell.Cell], cfg.Cluster.MaxShards())}
 	h.format.Raise(max(cfg.SavedFormat, cfg.Founding.Saved.ID.Format()))
 	h.clock = clock.New(cfg.Self.Region, cfg.Env, cfg.Logger)
 	h.links = flow.NewLinks(cfg.Cluster, cfg.Self.Region, cfg.Limits.ChunkBytes, cfg.Limits.BatchBytes)
@@ -201,7 +201,7 @@ func (h *Host) Submit(e Event) {
 		h.Reject(e, unfounded)
 		return
 	}
-	h.shards[h.cfg.Cluster.ShardOf(e.request.Slot)].offer(e, e.request.Kind == call.Write)
+	h.shards[h.cfg.Cluster.Route(e.request.Slot, e.request.Target)].offer(e, e.request.Kind == call.Write)
 }
 
 // Route hands other routers' messages straight to their shards, and returns the other events, for Handle.

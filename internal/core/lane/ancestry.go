@@ -77,9 +77,9 @@ type opening struct {
 	mark     TenureID
 }
 
-// Ancestry returns one that stays true until the next opening or Rollback is applied.
-func (s *State) Ancestry() *Ancestry {
-	a := &Ancestry{rollback: s.rollback}
+// Ancestry returns one that stays true until the next opening or Rollback is applied. It takes the date of the last that the data had in another shard.
+func (s *State) Ancestry(earlier Date) *Ancestry {
+	a := &Ancestry{rollback: max(s.rollback, earlier)}
 	for id := range s.Logs {
 		log := &s.Logs[id]
 		for _, start := range log.startsUpTo(log.Applied) {

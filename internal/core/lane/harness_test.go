@@ -75,7 +75,7 @@ func newShardWithout(t *testing.T, added int) *shard {
 		c.wipe()
 	}
 	s.run(100 * time.Millisecond)
-	s.cells[0].replicator.StartEmpty(true)
+	s.cells[0].replicator.StartEmpty(NeverBegun)
 	s.run(3 * time.Second)
 	for id, c := range s.cells[:4-added] {
 		if c.replicator.Tenure(ID(id)) == 0 {

@@ -18,6 +18,7 @@ type orders struct {
 	regions    topology.RegionSet
 	nodes      []topology.NodeID
 	startEmpty bool // see vacancy.go
+	past       Past
 	startAbove Epoch
 	// unattested are the members that this leader has renewed only to be safe. They need no order of their own.
 	unattested []topology.NodeID

@@ -38,7 +38,7 @@ func (a *Ancestry) Branch() Branch {
 
 // dateRollback is for a recovery that is about to adopt the best logs. It reports false while it needs the date, and cannot tell.
 func (e *Replicator) dateRollback() bool {
-	if _, exposed := e.missingFolders(); exposed || e.orders.startAbove != 0 {
+	if _, exposed := e.missingFolders(); exposed || e.orders.past == MayHaveServed {
 		now, known := e.env.Date()
 		if !known {
 			return false

@@ -118,7 +118,11 @@ func startLate(t *testing.T, founding bool, late time.Duration) *shard {
 		c.wipe()
 	}
 	s.run(2 * time.Second)
-	s.cells[0].replicator.StartEmpty(founding)
+	past := MayHaveServed
+	if founding {
+		past = NeverBegun
+	}
+	s.cells[0].replicator.StartEmpty(past)
 	until := s.now + late
 	s.lose = func(m letter) bool { return s.now < until && m.to == 3 && is[*Report](m) }
 	return s

@@ -39,12 +39,22 @@ func (e *Replicator) OthersKeepers() (nodes []topology.NodeID) {
 	return nodes
 }
 
+// A Past is the most that a vacant shard can have done before.
+type Past uint8
+
+// A shard that may have begun needs new epochs. One that may have served also dates a Rollback.
+const (
+	NeverBegun Past = iota
+	MayHaveBegun
+	MayHaveServed
+)
+
 // StartEmpty lets the recovery of a vacant shard go on, and reports whether one does. The
 // other cells need no order, as they recover from this one.
-func (e *Replicator) StartEmpty(founding bool) bool {
+func (e *Replicator) StartEmpty(past Past) bool {
 	if e.Vacant() {
 		e.logger.Warn("starting the shard empty, on an operator's order")
-		if e.orders.startEmpty = true; !founding {
+		if e.orders.startEmpty, e.orders.past = true, past; past != NeverBegun {
 			e.orders.startAbove = (restartEpoch + Epoch(e.env.Random())%restartEpoch).Next(e.self)
 			e.orders.startAbove += highBits(e.orders.startAbove.era())
 		}

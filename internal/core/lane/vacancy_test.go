@@ -20,7 +20,7 @@ func TestASecondOrderToStartEmptySealsOnlyItsOwnEpochs(t *testing.T) {
 		}
 		s.run(time.Second)
 		first, late := s.cells[0], s.cells[1]
-		if !first.replicator.StartEmpty(false) || !late.replicator.StartEmpty(false) {
+		if !first.replicator.StartEmpty(MayHaveServed) || !late.replicator.StartEmpty(MayHaveServed) {
 			t.Fatal("the shard is not vacant")
 		}
 		late.replicator.startRecovery()

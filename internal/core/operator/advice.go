@@ -38,6 +38,9 @@ func (o *Orders) Awaited() string {
 	if o.Replicator.Vacant() && o.Env.Unfinished() {
 		return Unfinished
 	}
+	if o.Replicator.Vacant() && o.Env.Unopened() {
+		return "the shard that it is split from to start it, or else its own folders"
+	}
 	if o.Replicator.Vacant() {
 		return "its data, of which no region has any (volumes may not be mounted: stop every node, and then put back their folders; " +
 			o.unlessKept("or, if the data is gone for good, `homestead start-empty` goes on without it") + ")"

@@ -22,6 +22,8 @@ type Env interface {
 	Answers(id topology.NodeID) bool
 	// Unfinished reports that an order to found the cluster may yet start a shard empty.
 	Unfinished() bool
+	// Unopened reports that a split has made the shard, and is not known to have given it any slots yet.
+	Unopened() bool
 }
 
 // A Leader is the replica that leads the cell.
@@ -73,7 +75,7 @@ func (o *Orders) Take(r *forward.Request) {
 	logged := true
 	switch r.Kind {
 	case call.StartEmpty:
-		r.End(o.startEmpty(r.Founding).Result())
+		r.End(o.startEmpty(pastOf(&r.Request)).Result())
 		return
 	case call.DeclareLost:
 		if logged = len(o.givenUp(r)) > 0; !logged && r.Region == o.Region && o.gaveUpOwn {
@@ -138,12 +140,22 @@ func (o *Orders) givenUp(r *forward.Request) []topology.NodeID {
 	return nil
 }
 
-func (o *Orders) startEmpty(founding bool) call.Start {
+func pastOf(r *call.Request) lane.Past {
+	switch {
+	case !r.Founding:
+		return lane.MayHaveServed
+	case r.Again:
+		return lane.MayHaveBegun
+	}
+	return lane.NeverBegun
+}
+
+func (o *Orders) startEmpty(past lane.Past) call.Start {
 	switch {
 	case o.Replicator.Begun():
 		return call.Begun
-	case founding && !o.Env.Unfinished(): // as the founder has yet to hear
-	case o.Replicator.StartEmpty(founding):
+	case past != lane.MayHaveServed && !o.Env.Unfinished() && !o.Env.Unopened(): // as the founder or the mover has yet to hear
+	case o.Replicator.StartEmpty(past):
 		return call.Starting
 	}
 	return call.Undecided

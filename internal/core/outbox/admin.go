@@ -143,7 +143,8 @@ func (a Admin) inLanes(kind call.Kind, op event.Op, word []byte) ([][]byte, erro
 		return nil, err
 	}
 	var calls []*call.Call
-	for shard := range topology.Shard(a.Cluster.Shards) {
+	shards := a.Cluster.ShardCount()
+	for shard := range topology.Shard(shards) {
 		calls = append(calls, laneCalls(kind, a.Cluster, lanes, shard, op, word)...)
 	}
 	results, err := a.all(calls)
@@ -151,8 +152,8 @@ func (a Admin) inLanes(kind call.Kind, op event.Op, word []byte) ([][]byte, erro
 		return nil, err
 	}
 	// A lane that is added any later gets no partition before it has the same catalog.
-	if now, err := a.Lanes(); err != nil || now != lanes {
-		return nil, cmp.Or(err, errors.New("a region has been added meanwhile"))
+	if now, err := a.Lanes(); err != nil || now != lanes || a.Cluster.ShardCount() != shards {
+		return nil, cmp.Or(err, errors.New("regions or shards have been added meanwhile"))
 	}
 	return results, nil
 }
@@ -256,7 +257,7 @@ func (a Admin) stateOf(f *event.Feed) (string, error) {
 		return "ready", err
 	}
 	all, err := readLanes[event.Progress](a, event.ReadProgress)
-	for lanes := range slices.Chunk(all, max(1, len(all)/a.Cluster.Shards)) {
+	for lanes := range slices.Chunk(all, max(1, len(all)/a.Cluster.ShardCount())) {
 		if !slices.ContainsFunc(lanes, func(p event.Progress) bool { return p.Scanned(f.ID) == event.ScanDone }) {
 			return "snapshot", err
 		}

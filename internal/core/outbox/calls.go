@@ -8,6 +8,7 @@ import (
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/core/lane"
+	"github.com/homestead-db/homestead/internal/core/split"
 	"github.com/homestead-db/homestead/internal/redis/command"
 	"github.com/homestead-db/homestead/internal/redis/event"
 	"github.com/homestead-db/homestead/internal/redis/resp"
@@ -26,9 +27,7 @@ func writeTo(name []byte, op event.Op, words ...[]byte) *call.Call {
 
 // laneCall returns a call for the partition that has a lane's catalog.
 func laneCall(kind call.Kind, cluster *topology.Cluster, shard topology.Shard, id lane.ID, op event.Op, words ...[]byte) *call.Call {
-	c := newCall(kind, event.LanePartition(cluster, id), command.RelayProgram(op, words...))
-	c.Slot = cluster.SlotsOf(shard).First
-	return c
+	return split.LaneCall(kind, cluster, shard, id, command.RelayProgram(op, words...))
 }
 
 // laneCalls returns one for each of a shard's lanes.

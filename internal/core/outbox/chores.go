@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/homestead-db/homestead/internal/base/partition"
+	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/redis/command"
 	"github.com/homestead-db/homestead/internal/redis/event"
@@ -91,7 +92,9 @@ func (p *pump) tickSnapshots(now time.Duration) {
 
 func (p *pump) tickSnapshot(s *snapshot, now time.Duration) {
 	if s.page == nil {
-		p.scanPage(s)
+		if p.Splits.Steady() {
+			p.scanPage(s)
+		}
 		return
 	}
 	s.page.todo = slices.DeleteFunc(s.page.todo, func(a *announcement) bool { return len(a.keys) == 0 })
@@ -107,10 +110,14 @@ func (p *pump) tickSnapshot(s *snapshot, now time.Duration) {
 }
 
 func (p *pump) scanPage(s *snapshot) {
-	slots := p.cluster.SlotsOf(p.shard)
+	slots := p.Splits.Served()
 	cursor := max(p.progress.Scanned(s.feed.ID), command.SurveyCursor(slots.First))
+	if cursor >= command.SurveyCursor(slots.End) { // a new shard has gone on from there
+		s.page = &page{next: event.ScanDone}
+		return
+	}
 	c := newCall(call.Survey, nil, command.Program{Commands: [][][]byte{{[]byte("scan"), strconv.AppendUint(nil, cursor, 10), []byte("count"), []byte(pageKeys)}}})
-	c.Slot, c.After = slots.First, p.replica.Lanes().Applied()
+	c.Slot, c.Target, c.After = slots.First, p.shard.Target(), p.replica.Lanes().Applied()
 	p.attempt(&s.chore, c, func(step resp.Value) {
 		s.page = new(page)
 		if s.page.next, _ = strconv.ParseUint(string(step.Next().Bytes), 10, 64); s.page.next == 0 || s.page.next >= command.SurveyCursor(slots.End) {
@@ -155,6 +162,7 @@ type tending struct {
 	// streams are those in the shard, by some version of the catalog.
 	streams []*tended
 	version uint64
+	slots   topology.SlotRange
 }
 
 type tended struct {
@@ -166,11 +174,11 @@ type tended struct {
 
 func (p *pump) tickTending(now time.Duration) {
 	t := &p.tending
-	if catalog := p.feeds(); catalog.Version != t.version {
-		t.streams, t.version = nil, catalog.Version
+	if catalog := p.feeds(); catalog.Version != t.version || p.Splits.Served() != t.slots {
+		t.streams, t.version, t.slots = nil, catalog.Version, p.Splits.Served()
 		for _, f := range catalog.Feeds {
 			for number := range f.Streams {
-				if p.cluster.ShardOf(partition.Slot(partition.Of(f.Key(number)))) == p.shard {
+				if t.slots.Has(partition.Slot(partition.Of(f.Key(number)))) {
 					t.streams = append(t.streams, &tended{feed: f, number: number})
 				}
 			}

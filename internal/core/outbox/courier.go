@@ -35,7 +35,7 @@ const (
 // stuck: it keeps only its first send, takes no other, and closes the route again once that one has been delivered.
 type courier struct {
 	*Relay
-	routes []route // by the receivers' shard
+	routes []route // by the receivers' range of slots
 	queues map[string]*queue
 	bytes  int
 	// ready are the queues to deliver from, and paused those that will be.
@@ -96,15 +96,15 @@ type delivery struct {
 }
 
 func newCourier(r *Relay) *courier {
-	return &courier{Relay: r, routes: make([]route, r.cluster.Shards), queues: map[string]*queue{}, scanner: scanner{due: true}}
+	return &courier{Relay: r, routes: make([]route, r.cluster.MaxShards()), queues: map[string]*queue{}, scanner: scanner{due: true}}
 }
 
-func shardOf(cluster *topology.Cluster, s *event.Send) topology.Shard {
-	return cluster.ShardOf(partition.Slot(s.To))
+func routeOf(cluster *topology.Cluster, s *event.Send) int {
+	return cluster.RangeOf(partition.Slot(s.To))
 }
 
 func (c *courier) enqueue(s event.Send) {
-	to, size := &c.routes[shardOf(c.cluster, &s)], s.Size()
+	to, size := &c.routes[routeOf(c.cluster, &s)], s.Size()
 	q := c.queues[string(s.To)]
 	if q != nil && q.stuck {
 		to.leave(&s)
@@ -273,7 +273,7 @@ func (c *courier) hear(e *event.Event) {
 		c.awaitRestore()
 		return
 	}
-	switch to := &c.routes[shardOf(c.cluster, &s)]; {
+	switch to := &c.routes[routeOf(c.cluster, &s)]; {
 	case !c.hasRoom(c.bytes, to.bytes), !to.open && !to.scanned:
 		c.closeRoute(to)
 		to.leave(&s)

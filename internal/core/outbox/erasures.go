@@ -7,6 +7,7 @@ import (
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/core/lane"
+	"github.com/homestead-db/homestead/internal/core/split"
 	"github.com/homestead-db/homestead/internal/redis/command"
 	"github.com/homestead-db/homestead/internal/redis/event"
 )
@@ -52,7 +53,7 @@ func (r *Relay) askForErasures(streams []*call.Call) (calls []*call.Call) {
 	}
 	date, _ := r.replica.Date()
 	news := event.Encode(&event.Progress{Undone: lane.Date(max(date.Latest, 1))})
-	for shard := range topology.Shard(r.cluster.Shards) {
+	for shard := range topology.Shard(r.cluster.ShardCount()) {
 		calls = append(calls, laneCall(call.Write, r.cluster, shard, dutyLane(r.cluster, shard), event.Advance, news))
 	}
 	return calls
@@ -61,7 +62,7 @@ func (r *Relay) askForErasures(streams []*call.Call) (calls []*call.Call) {
 // tickRetelling does so, as a repair that holds up no change.
 func (p *pump) tickRetelling(now time.Duration) {
 	undone := p.progress.Undone
-	if undone <= p.progress.Retold {
+	if undone <= p.progress.Retold || p.Splits.Progress().Stage < split.Feeding { // a new shard may yet lack some tombstones
 		p.retelling = nil
 		return
 	} else if p.retelling == nil || p.retelling.rollback != undone {

@@ -131,7 +131,7 @@ func (p *pump) follow(f *follower, now time.Duration, onDuty bool) {
 	}
 	for i := 0; i < readsPerTick && f.more && !f.reading && f.bytes < p.heldBytes/8; i++ {
 		f.reading = true
-		p.replica.Stream().Serve(&stream.Request{Op: stream.Read, Cursor: f.cursor, MaxBytes: readBytes}, func(read *stream.Response) { p.takeEntries(f, read) })
+		p.replica.Stream().Serve(&stream.Request{Op: stream.Read, Cursor: f.cursor, MaxBytes: readBytes, ForEvents: true}, func(read *stream.Response) { p.takeEntries(f, read) })
 	}
 	p.tickGap(f, now, onDuty)
 }
@@ -150,6 +150,7 @@ func (p *pump) takeEntries(f *follower, read *stream.Response) {
 	for i := range read.Entries {
 		entry := &read.Entries[i]
 		for e := range event.All(entry.Events) {
+			p.urgent = p.urgent || e.Kind == event.Split
 			for _, id := range e.Feeds {
 				if feed := catalog.Find(id); feed != nil && e.ForFeeds() {
 					if o := p.outletFor(f, feed, int(e.Hash)%feed.Streams); o != nil && o.resume[entry.Lane].Position < entry.Position {
@@ -189,7 +190,7 @@ func (p *pump) offerLog(now time.Duration) {
 	}
 	p.keptAt = now
 	server, cursor := p.replica.Stream(), p.unread()
-	server.Serve(&stream.Request{Op: stream.Read, Cursor: cursor}, func(read *stream.Response) {
+	server.Serve(&stream.Request{Op: stream.Read, Cursor: cursor, ForEvents: true}, func(read *stream.Response) {
 		if isGap(read) {
 			server.SayLacking()
 		} else {

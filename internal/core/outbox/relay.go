@@ -18,6 +18,8 @@ import (
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/core/clock"
 	"github.com/homestead-db/homestead/internal/core/lane"
+	"github.com/homestead-db/homestead/internal/core/mover"
+	"github.com/homestead-db/homestead/internal/core/split"
 	"github.com/homestead-db/homestead/internal/core/stream"
 	"github.com/homestead-db/homestead/internal/redis/command"
 	"github.com/homestead-db/homestead/internal/redis/event"
@@ -54,6 +56,8 @@ type Replica interface {
 	Date() (_ clock.Date, known bool)
 	// OldestData returns the oldest one that its data may have been written in.
 	OldestData() wire.Version
+	// ShowAncestry follows a change of Splits, before any call is served by them.
+	ShowAncestry()
 }
 
 // A Relay is one replica's. It is a state machine.
@@ -67,6 +71,10 @@ type Relay struct {
 	// heldBytes of sends may be in memory, a quarter of that for one shard, and an eighth as much of changes for each follower.
 	heldBytes    int
 	keptSegments uint32
+
+	// Splits says which slots the replica serves. It is read and kept up to date along with the knowledge.
+	Splits split.State
+	mover  *mover.Mover
 
 	*knowledge
 	// horizon is the latest date of any entry that has been applied. A restore to then or later has them all.
@@ -99,10 +107,12 @@ type knowledge struct {
 
 // New returns a relay, which needs a Reset.
 func New(cluster *topology.Cluster, shard topology.Shard, heldBytes int, env Env, replica Replica, logger *slog.Logger) *Relay {
-	return &Relay{
+	r := &Relay{
 		cluster: cluster, shard: shard, duty: dutyLane(cluster, shard), heldBytes: cmp.Or(heldBytes, defaultHeldBytes),
-		env: env, replica: replica, logger: logger,
+		env: env, replica: replica, logger: logger, Splits: split.State{Cluster: cluster, Shard: shard},
 	}
+	r.mover = mover.New(&r.Splits, r.heldBytes/64, env, replica, moving{r}, logger)
+	return r
 }
 
 // dutyLane shares the shards among the more central half of the founding regions, since every event goes by way of its relay.
@@ -122,6 +132,8 @@ func (r *Relay) Reset() {
 	r.unheard = r.replica.Lanes().Applied()
 	r.known = r.unheard == lane.Vector{}
 	r.dated = r.known
+	r.Splits.Reset(r.known)
+	r.mover.Stop()
 }
 
 // Applied follows each entry.
@@ -148,6 +160,8 @@ func (r *Relay) take(id lane.ID, position lane.Position, events []byte) {
 			if g := new(event.Catalog); event.Decode(bytes.Clone(e.Body), g) == nil {
 				r.learnCatalog(id, g)
 			}
+		case event.Split:
+			r.takeSplit(id, position, e.Body)
 		case event.Progressed:
 			if p := new(event.Progress); event.Decode(e.Body, p) == nil {
 				if r.progress.Cursor.Raise(&p.Cursor) {
@@ -172,14 +186,20 @@ func (r *Relay) read(now time.Duration) {
 	k, data, slot := r.knowledge, r.replica.Store(), r.cluster.SlotsOf(r.shard).First
 	var catalogs [topology.MaxRegions]event.Catalog
 	var progress [topology.MaxRegions]event.Progress // duty follows the round trips, which an operator may change
+	var splits split.Records
 	var err error
 	k.reading, k.readAt = true, now+retryPause
 	r.env.Background(func() {
+		splits, err = split.Read(r.cluster, r.shard, split.InBank(data))
 		for id := 0; id < len(r.cluster.Regions) && err == nil; id++ {
 			catalogs[id], progress[id], err = command.ReadFeeds(data, slot, event.LanePartition(r.cluster, lane.ID(id)))
 		}
 	}, func() {
 		k.reading, k.known, k.behindSince = false, err == nil, r.env.Now()
+		if k.known && k == r.knowledge {
+			r.Splits.Learn(&splits, r.env.Now())
+			r.replica.ShowAncestry()
+		}
 		for id := 0; id < len(catalogs) && k.known; id++ {
 			k.learnCatalog(lane.ID(id), &catalogs[id])
 			k.progress.Raise(&progress[id])
@@ -271,6 +291,7 @@ func (r *Relay) Tick(now time.Duration) {
 	if !r.known && !r.reading && now >= r.readAt {
 		r.read(now)
 	}
+	r.mover.Tick(now)
 	onDuty := r.replica.Owns(r.duty)
 	if r.dated && !onDuty && !r.hasFeeds() && !r.fenceStands() {
 		r.courier, r.pump, r.repair, r.behindSince = nil, nil, nil, now
@@ -284,8 +305,8 @@ func (r *Relay) Tick(now time.Duration) {
 		r.courier, r.pump, r.repair, r.behindSince = nil, nil, nil, now
 		return
 	}
-	if !onDuty {
-		r.courier, r.repair = nil, nil
+	if !onDuty || r.Splits.Progress().Stage < split.Open {
+		r.courier = nil
 	} else if r.courier == nil {
 		r.courier = newCourier(r)
 	}
@@ -319,7 +340,7 @@ func (r *Relay) tickRepair(onDuty bool, now time.Duration) {
 
 // mustPump has any replica step in while progress stands still, as the log of the one on duty may not go back far enough.
 func (r *Relay) mustPump(onDuty bool, now time.Duration) bool {
-	if !r.hasFeeds() || r.awaitsCatalogs() {
+	if !r.hasFeeds() || r.awaitsCatalogs() || r.awaitsParent() {
 		r.behindSince = now
 		return false
 	} else if r.patience == 0 {
@@ -362,5 +383,5 @@ func (r *Relay) Allowance(bulk bool) (first lane.Source, segments uint32) {
 
 // Idle reports whether the relay can do with the ticks of a shard at rest.
 func (r *Relay) Idle() bool {
-	return r.repair == nil && (r.courier == nil || len(r.courier.queues) == 0) && (r.pump == nil || r.pump.idle())
+	return r.repair == nil && r.mover.Idle() && (r.courier == nil || len(r.courier.queues) == 0) && (r.pump == nil || r.pump.idle())
 }

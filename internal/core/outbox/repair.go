@@ -63,7 +63,7 @@ func newRepair(r *Relay, now time.Duration) *repair {
 func (p *repair) inCatalogs(kind call.Kind, inMaster, inCopy event.Op, word []byte) []*call.Call {
 	master := []byte(event.MasterPartition)
 	calls := []*call.Call{newCall(kind, master, command.RelayProgram(inMaster, word))}
-	for shard := range topology.Shard(p.cluster.Shards) {
+	for shard := range topology.Shard(p.cluster.ShardCount()) {
 		if shard == p.shard || p.shard == p.cluster.ShardOf(partition.StoredSlot(master)) {
 			calls = append(calls, laneCalls(kind, p.cluster, p.lanes(), shard, inCopy, word)...)
 		}

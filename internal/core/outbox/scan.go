@@ -84,18 +84,18 @@ func (c *courier) scan() {
 			stuck[name] = true
 		}
 	}
-	data, held, restored := c.replica.Store().Snapshot(), c.bytes, false
+	data, slots, held, restored := c.replica.Store().Snapshot(), c.Splits.Served(), c.bytes, false
 	var fenced []string
 	var err error
 	lists := !c.fences.known
 	c.env.Background(func() {
 		defer data.Close()
 		if lists {
-			fenced, err = command.FencedPartitions(data, c.cluster.SlotsOf(c.shard))
+			fenced, err = command.FencedPartitions(data, slots)
 			lists = err == nil
 		}
-		unread := command.Outboxes(data, c.cluster.SlotsOf(c.shard), func(s event.Send) {
-			to := &found[shardOf(c.cluster, &s)]
+		unread := command.Outboxes(data, slots, func(s event.Send) {
+			to := &found[routeOf(c.cluster, &s)]
 			if to.open, restored = to.open && c.hasRoom(held, to.bytes), restored || s.Restored; to.open && !stuck[string(s.To)] {
 				held, to.bytes, to.heard = held+s.Size(), to.bytes+s.Size(), append(to.heard, s)
 			} else {

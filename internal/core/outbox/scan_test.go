@@ -15,6 +15,8 @@ import (
 
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/clock"
+	"github.com/homestead-db/homestead/internal/core/mover"
+	"github.com/homestead-db/homestead/internal/core/split"
 	"github.com/homestead-db/homestead/internal/redis/event"
 	"github.com/homestead-db/homestead/internal/storage/store"
 )
@@ -63,6 +65,7 @@ func courierOnFailingDisk(t *testing.T, fails func(stack string) bool) (*courier
 
 	env := &inlineEnv{setClock{now: time.Hour}}
 	r := &Relay{cluster: cluster, heldBytes: defaultHeldBytes, knowledge: new(knowledge), env: env, replica: storedReplica{data: data}}
+	r.Splits, r.mover = split.State{Cluster: cluster, End: topology.Slots}, new(mover.Mover)
 	r.courier = newCourier(r)
 	return r.courier, env
 }

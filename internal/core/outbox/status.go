@@ -26,6 +26,8 @@ type Status struct {
 	// These name what is late, and say why its last attempt failed.
 	SendTrouble string `json:"send_trouble,omitempty"`
 	FeedTrouble string `json:"feed_trouble,omitempty"`
+	// SplitTrouble says what holds a split up.
+	SplitTrouble string `json:"split_trouble,omitempty"`
 	// Fenced says that a whole restore is keeping clients away.
 	Fenced bool `json:"fenced,omitempty"`
 	// FencedPartition is the one that a restore has kept its clients from for longest, which is FencedSeconds at least.
@@ -41,6 +43,7 @@ func (s *Status) Add(other Status) {
 	s.Delivered, s.Failed, s.Gaps, s.Waiting = s.Delivered+other.Delivered, s.Failed+other.Failed, s.Gaps+other.Gaps, s.Waiting+other.Waiting
 	s.OldestSeconds, s.LagSeconds = max(s.OldestSeconds, other.OldestSeconds), max(s.LagSeconds, other.LagSeconds)
 	s.SendTrouble, s.FeedTrouble = cmp.Or(s.SendTrouble, other.SendTrouble), cmp.Or(s.FeedTrouble, other.FeedTrouble)
+	s.SplitTrouble = cmp.Or(s.SplitTrouble, other.SplitTrouble)
 	if s.Fenced = s.Fenced || other.Fenced; other.FencedSeconds > s.FencedSeconds {
 		s.FencedPartition, s.FencedSeconds = other.FencedPartition, other.FencedSeconds
 	}
@@ -48,7 +51,7 @@ func (s *Status) Add(other Status) {
 
 // Status returns the relay's. Only one that is at work knows what is waiting.
 func (r *Relay) Status() Status {
-	s := Status{Counts: r.counts}
+	s := Status{Counts: r.counts, SplitTrouble: r.mover.Trouble()}
 	date, _ := r.replica.Date()
 	var sends, feeds delay
 	if r.courier != nil {

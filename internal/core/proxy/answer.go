@@ -91,7 +91,7 @@ func (a *Answerer) tryRead(r *Read, l *call.Lookup, resp3 bool, data call.Reader
 	c := &a.call
 	c.Stream, c.Partition, c.Slot, c.NoMove, c.Brief, c.Reply = a.lookups.Stream, l.Partition, l.Slot, r.NoMove, true, a.replies
 	if a.commands[0], c.Program.Commands, c.Program.RESP3 = r.Words, a.commands[:], resp3; r.InSession {
-		c.After, c.Session = r.Session.Positions, r.Session
+		c.After, c.Session, c.Target = r.Session.Positions, r.Session, r.Target
 	}
 	answered = data.TryRead(c) && c.Outcome == call.Answered
 	replies, r.Seen, r.Branch = c.Reply, c.Cursor(), c.Branch

@@ -56,6 +56,9 @@ func (r *Read) codeQuestion(c *wire.Codec) {
 	c.Bool(&r.NoMove)
 	if c.Bool(&r.InSession); r.InSession {
 		r.Session.Code(c)
+		if c.Since(8) {
+			wire.Int(c, &r.Target)
+		}
 	}
 }
 

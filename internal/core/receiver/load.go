@@ -403,7 +403,7 @@ func (l *RegionCopy) conclude(last *Chunk, summary *lane.State) error {
 	l.replicator.Stake(summary)
 	if checkpoint := r.replica.Encode(summary); last.Merges {
 		last.Next = midway
-		l.merging = &merging{kept: snapshot.Kept(r.Live().Snapshot(), r.cluster, lanes.Applied(), source), checkpoint: checkpoint}
+		l.merging = &merging{kept: snapshot.Kept(r.Live().Snapshot(), r.cluster, r.shard, lanes.Applied(), source), checkpoint: checkpoint}
 	} else {
 		last.Checkpoint = checkpoint
 	}

@@ -77,6 +77,7 @@ type Replica interface {
 // Config describes a receiver as its replica starts.
 type Config struct {
 	Cluster *topology.Cluster
+	Shard   topology.Shard
 	Self    topology.Node
 	// Store is the live bank.
 	Store *store.Bank
@@ -90,6 +91,7 @@ type Config struct {
 // A Receiver holds a replica's two banks, and replaces the live one with copies.
 type Receiver struct {
 	cluster    *topology.Cluster
+	shard      topology.Shard
 	self       topology.Node
 	chunkBytes int
 	env        Env
@@ -116,7 +118,7 @@ type Receiver struct {
 
 // New returns a receiver. The caller then has it Resume.
 func New(cfg Config) *Receiver {
-	r := &Receiver{cluster: cfg.Cluster, self: cfg.Self, chunkBytes: cfg.ChunkBytes, env: cfg.Env, replica: cfg.Replica, logger: cfg.Logger}
+	r := &Receiver{cluster: cfg.Cluster, shard: cfg.Shard, self: cfg.Self, chunkBytes: cfg.ChunkBytes, env: cfg.Env, replica: cfg.Replica, logger: cfg.Logger}
 	r.live.Store(cfg.Store)
 	return r
 }

@@ -77,8 +77,8 @@ type Router struct {
 // New returns a router for a node, or for a gateway, whose ID no cell has.
 func New(cluster *topology.Cluster, self topology.Node, buffers *budget.Budget, now time.Duration, envOf func(topology.Shard) Env) *Router {
 	r := &Router{cluster: cluster, self: self, budget: buffers, started: now, regions: cluster.ByDistance(self.Region)}
-	for shard := range topology.Shard(cluster.Shards) {
-		r.shards = append(r.shards, &Shard{Router: r, shard: shard, env: envOf(shard)})
+	for shard := range topology.Shard(cluster.MaxShards()) {
+		r.shards = append(r.shards, &Shard{Router: r, shard: shard, slots: cluster.SlotsOf(shard), env: envOf(shard)})
 	}
 	return r
 }
@@ -86,10 +86,13 @@ func New(cluster *topology.Cluster, self topology.Node, buffers *budget.Budget, 
 // Shard returns the part of the router that deals with a shard.
 func (r *Router) Shard(shard topology.Shard) *Shard { return r.shards[shard] }
 
-func (r *Router) shardOf(c *call.Call) *Shard { return r.shards[r.cluster.ShardOf(c.Slot)] }
+func (r *Router) shardOf(c *call.Call) *Shard { return r.shards[r.cluster.Route(c.Slot, c.Target)] }
 
 // TryRead answers a read from this node's replica, if that needs no waiting.
 func (r *Router) TryRead(c *call.Call) bool {
+	if int(c.Target) > len(r.shards) { // it is another process's, which knows of more
+		return false
+	}
 	s := r.shardOf(c)
 	s.raiseToFloor(c)
 	return s.tryRead(c, nil)

@@ -21,7 +21,7 @@ func (r *Router) Intercept(shard topology.Shard, m *Dispatch, outcome *Outcome) 
 	s, c := r.shards[shard], &m.Call
 	own := c.Reply[:0]
 	c.Brief = true
-	if c.Reply = outcome.Result.Reply[:0]; !m.Incidental && r.shardOf(c) == s && s.tryRead(c, &m.ServingTerm) {
+	if c.Reply = outcome.Result.Reply[:0]; !m.Incidental && s.slots.Has(c.Slot) && s.tryRead(c, &m.ServingTerm) {
 		*outcome = Outcome{Number: m.Number, Result: c.Result}
 		if outcome.Result.Strain = s.env.Strain(); m.Number%clockEvery == 0 {
 			outcome.Clock = s.env.Now()
@@ -41,7 +41,7 @@ func (s *Shard) onDispatch(from topology.NodeID, m *Dispatch) {
 	replica, now := s.env.Replica(), s.recently()
 	r.Deadline, r.Incidental = min(m.Deadline, now+call.Timeout), m.Incidental
 	switch {
-	case replica == nil || s.shardOf(r.Call) != s || !replica.Holds(m.ServingTerm):
+	case replica == nil || !s.slots.Has(r.Slot) || !replica.Holds(m.ServingTerm):
 		r.Owner.Returned(r)
 	case now >= m.Deadline:
 		r.Refuse("the call reached the shard's replica too late")

@@ -20,6 +20,7 @@ import (
 type Shard struct {
 	*Router
 	shard topology.Shard
+	slots topology.SlotRange
 	env   Env
 
 	calls, orders *route // of clients, and of operators; nil until used
@@ -42,6 +43,7 @@ type Shard struct {
 func (s *Shard) raiseToFloor(c *call.Call) {
 	if floor := s.floor.Load(); floor != nil {
 		c.After.Merge(floor)
+		c.Target = s.shard.Target()
 	}
 }
 

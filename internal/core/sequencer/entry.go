@@ -137,8 +137,13 @@ func (s *Sequencer) commit(name []byte, hash uint64, header *partition.Header) {
 	s.openEntry()
 	s.ages.unapplied.Push(change{hash, s.nextPosition()})
 	s.entry.noteStay(name, header)
-	if header.At > s.named[header.From] {
-		s.named[header.From], s.entry.after[header.From] = header.At, header.At
+	s.name(header.From, header.At)
+}
+
+// name has the next entry applied only after one of another lane.
+func (s *Sequencer) name(id lane.ID, position lane.Position) {
+	if position > s.named[id] {
+		s.named[id], s.entry.after[id] = position, position
 	}
 }
 

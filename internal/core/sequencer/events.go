@@ -79,7 +79,7 @@ func (s *Sequencer) takeEvents(r *call.Request, committed bool) {
 	if s.feeds.events = nil; len(events) == 0 || !committed {
 		return
 	}
-	if s.entry.Events = append(s.entry.Events, events...); r.Program.Mode != command.Relay {
+	if s.entry.Events = append(s.entry.Events, events...); r.Program.Mode != command.Relay && r.Program.Mode != command.Split {
 		return
 	}
 	for e := range event.All(events) {
@@ -90,6 +90,8 @@ func (s *Sequencer) takeEvents(r *call.Request, committed bool) {
 			s.setFeeds(&catalog)
 		case event.Progressed: // which may cover this very entry
 			s.entry.watched = true
+		case event.Split:
+			s.commitStep(e.Body)
 		}
 	}
 }

@@ -84,7 +84,7 @@ func (s *Sequencer) follow(writer topology.Region, name []byte, header partition
 
 // Visit moves a partition to where it is being read, if it should be.
 func (s *Sequencer) Visit(reader topology.Region, name []byte) {
-	if s.Cluster.ShardOf(partition.Slot(name)) != s.Shard {
+	if !s.slots.Has(partition.Slot(name)) {
 		return
 	}
 	why := s.Policy.Visit(partition.Hash(name), reader, s.Env.Now())
@@ -96,7 +96,7 @@ func (s *Sequencer) Visit(reader topology.Region, name []byte) {
 // sendAway hands a partition off, in a transaction of its own.
 func (s *Sequencer) sendAway(name []byte, to topology.Region, why mobility.Reason, reads *store.ReadSet) {
 	tx, hash := &s.tx, partition.Hash(name)
-	if !s.room.hasSpare() {
+	if !s.room.hasSpare() || !s.serves(partition.Slot(name)) {
 		return
 	}
 	s.begin(partition.Slot(name), reads)

@@ -16,6 +16,7 @@ import (
 	"github.com/homestead-db/homestead/internal/core/flow"
 	"github.com/homestead-db/homestead/internal/core/lane"
 	"github.com/homestead-db/homestead/internal/core/mobility"
+	"github.com/homestead-db/homestead/internal/core/split"
 	"github.com/homestead-db/homestead/internal/redis/command"
 	"github.com/homestead-db/homestead/internal/redis/event"
 	"github.com/homestead-db/homestead/internal/storage/store"
@@ -59,6 +60,7 @@ func newRig(tb testing.TB) *rig {
 	cluster := &topology.Cluster{Regions: []string{"here", "there"}, RTT: [][]time.Duration{{0, 6 * tick}, {6 * tick, 0}}, Shards: 1}
 	r := &rig{TB: tb, now: time.Hour, links: flow.InTime}
 	r.s = New(Config{
+		Splits:  &split.State{End: topology.Slots},
 		Cluster: cluster, Store: shard, Policy: mobility.New(cluster, here, r.now, 1024), Moves: new(uint64), Budget: budget.For(0),
 		Log: r, Regions: r, Local: r, Env: r, Logger: slog.New(slog.DiscardHandler),
 	})

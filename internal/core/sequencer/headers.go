@@ -71,7 +71,7 @@ func (s *Sequencer) Vacate(name []byte) { s.vacate(name, nil) }
 
 func (s *Sequencer) vacate(name []byte, reads *store.ReadSet) {
 	tx, slot, hash := &s.tx, partition.Slot(name), partition.Hash(name)
-	if s.Log.Full() || !s.room.hasSpare() {
+	if s.Log.Full() || !s.room.hasSpare() || !s.serves(slot) {
 		return
 	}
 	s.begin(slot, reads)
@@ -159,15 +159,15 @@ func (d *dropped) current(now time.Duration) *period {
 	return &d.periods[0]
 }
 
-// AppendRoute writes the reply to HS.HOME.
-func AppendRoute(b []byte, cluster *topology.Cluster, h *partition.Header, epoch lane.Epoch, resp3 bool) []byte {
+// AppendRoute writes the reply to HS.HOME. The lanes of a new shard begin at low epochs, so each split counts as a move.
+func AppendRoute(b []byte, cluster *topology.Cluster, shard topology.Shard, h *partition.Header, epoch lane.Epoch, resp3 bool) []byte {
 	var pinned int64
 	if h.Pinned {
 		pinned = 1
 	}
 	b = resp.AppendMap(b, 5, resp3)
 	b = resp.AppendBulkString(resp.AppendBulkString(b, "region"), cluster.Regions[epoch.Owner()])
-	b = resp.AppendInt(resp.AppendBulkString(b, "epoch"), h.Epoch(epoch))
+	b = resp.AppendInt(resp.AppendBulkString(b, "epoch"), (&partition.Header{Moves: h.Moves + uint32(cluster.SplitOf(shard))}).Epoch(epoch))
 	b = resp.AppendBulkString(resp.AppendBulkString(b, "lane"), cluster.Regions[h.Lane])
 	b = resp.AppendInt(resp.AppendBulkString(b, "moves"), int64(h.Handoffs()))
 	return resp.AppendInt(resp.AppendBulkString(b, "pinned"), pinned)

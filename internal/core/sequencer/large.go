@@ -31,8 +31,8 @@ func (s *Sequencer) awaitsLinks(t *task) bool {
 }
 
 // weigh judges the cargo of a task that has just run.
-func (s *Sequencer) weigh(t *task) (verdict flow.Verdict, cause string) {
-	t.cargo = Cargo{EntryBytes: s.tx.WrittenBytes() + len(s.eventsOf(t))}
+func (s *Sequencer) weigh(t *task, bytes int) (verdict flow.Verdict, cause string) {
+	t.cargo = Cargo{EntryBytes: bytes}
 	if !s.isLocal(t) {
 		if t.cargo.ReplyBytes = len(s.result.Reply); t.Logged() {
 			t.cargo.EntryBytes += len(t.loggedPart(s.result.Reply))

@@ -20,7 +20,8 @@ const (
 	// An age of removals ends after so long, or once it has so many.
 	ageTime     = time.Minute
 	ageRemovals = 1 << 15
-	laneBits    = 8
+	// A WATCH's date has its lane in the lowest laneBits, the split that made its shard up to placeBits, and then its position.
+	laneBits, placeBits = 4, 8
 )
 
 // removals is what the tenure has seen in this age and the last.
@@ -138,12 +139,12 @@ func (s *Sequencer) noteRemovals(t *task) {
 // programEnv returns the world for a call's program.
 func (s *Sequencer) programEnv(r *call.Request, hash uint64, now time.Duration) command.Env {
 	env := s.Env.ProgramEnv(r, now)
-	env.Log, env.Shards, env.Fenced = s.logFor(r), s.Cluster.Map(), s.feeds.fenced
+	env.Log, env.Topology, env.Fenced = s.logFor(r), s.Cluster, s.feeds.fenced
 	env.Outdated = slices.ContainsFunc(r.Program.Watches, func(w command.Watch) bool {
 		if w.Version != 0 {
 			return false
 		}
-		id, position := w.Since%(1<<laneBits), lane.Position(w.Since>>laneBits)
+		id, position := w.Since%(1<<placeBits)-uint64(s.Cluster.SplitOf(s.Shard))<<laneBits, lane.Position(w.Since>>placeBits)
 		quiet := s.quietSince(hash, keyRemoved, command.KeyHash(w.Key))
 		return id >= uint64(len(quiet)) || quiet[id] == 0 || position < quiet[id]
 	})
@@ -152,8 +153,8 @@ func (s *Sequencer) programEnv(r *call.Request, hash uint64, now time.Duration) 
 
 // DateVersions completes the reply to WATCH. The position must be final before the reply is given,
 // and the versions no older.
-func DateVersions(reply []byte, id lane.ID, position lane.Position) {
-	binary.BigEndian.PutUint64(reply[len(reply)-8:], uint64(position)<<laneBits|uint64(id))
+func DateVersions(reply []byte, splits int, id lane.ID, position lane.Position) {
+	binary.BigEndian.PutUint64(reply[len(reply)-8:], uint64(position)<<placeBits|uint64(splits)<<laneBits|uint64(id))
 }
 
 // dateVersions is DateVersions for the running call, whose result waits for all that it has read or
@@ -163,6 +164,6 @@ func (s *Sequencer) dateVersions() {
 	if s.tx.WrittenBytes() > 0 { // it has deleted an overdue key
 		position = s.nextPosition()
 	}
-	DateVersions(s.result.Reply, s.Lane, position)
+	DateVersions(s.result.Reply, s.Cluster.SplitOf(s.Shard), s.Lane, position)
 	s.entry.watched = s.entry.watched || position == s.nextPosition()
 }

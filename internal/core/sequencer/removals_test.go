@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/homestead-db/homestead/internal/base/partition"
+	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/core/lane"
 	"github.com/homestead-db/homestead/internal/redis/command"
@@ -98,6 +99,7 @@ func TestWatchOfAMissingKeyFailsIfItsHomeCannotTell(t *testing.T) {
 			cfg.Tenure = r.applied
 			r.s = New(cfg)
 		},
+		"a move to a new shard": func(r *rig) { r.s.Shard, r.s.removals = topology.Shard(r.s.Cluster.Shards), removals{} },
 		"time": func(r *rig) {
 			for range 2 {
 				r.now += ageTime

@@ -18,6 +18,7 @@ import (
 	"github.com/homestead-db/homestead/internal/core/flow"
 	"github.com/homestead-db/homestead/internal/core/lane"
 	"github.com/homestead-db/homestead/internal/core/mobility"
+	"github.com/homestead-db/homestead/internal/core/split"
 	"github.com/homestead-db/homestead/internal/redis/command"
 	"github.com/homestead-db/homestead/internal/redis/event"
 	"github.com/homestead-db/homestead/internal/storage/store"
@@ -105,6 +106,7 @@ type Config struct {
 	Lane    lane.ID
 	Tenure  lane.Position
 	Store   *store.Bank
+	Splits  *split.State
 	Policy  *mobility.Policy
 	Budget  *budget.Budget
 	// Moves counts the handoffs of partitions that already had a home.
@@ -135,6 +137,9 @@ type Sequencer struct {
 	keeper   keeper
 	ages     ages
 	feeds    feeds
+	step     split.Result  // of the call that is running, if that is one of a split
+	closed   topology.Slot // the first slot that the tenure has closed, or topology.Slots
+	slots    topology.SlotRange
 
 	next      map[uint64]uint64 // the sequence number that each channel sends next
 	parked    parking
@@ -153,6 +158,7 @@ type response struct {
 func New(cfg Config) *Sequencer {
 	return &Sequencer{
 		Config: cfg, pending: cfg.Store.NewPending(), ages: ages{since: cfg.Env.Now()}, room: newRoom(),
+		closed: topology.Slots, slots: cfg.Cluster.SlotsOf(cfg.Shard),
 		next: make(map[uint64]uint64), drafts: make(map[uint64]*draft), parked: parking{queues: make(map[uint64]*queue)},
 	}
 }
@@ -188,7 +194,7 @@ func (s *Sequencer) inSequence(from topology.Region, m *call.ForwardRequest, act
 	if s.Regions.Stamped(m.Expiry) {
 		deadline = min(deadline, m.Expiry.Time)
 	}
-	if s.Cluster.ShardOf(m.Request.Slot) == s.Shard {
+	if s.slots.Has(m.Request.Slot) {
 		act(&task{ForwardRequest: *m, from: from, hash: partition.Hash(m.Request.Partition), deadline: deadline}, now)
 	}
 	return false

@@ -1,13 +1,5 @@
 package snapshot
 
-// This file picks the partitions in which two copies of a shard differ, when each copy
-// has applied some lane further than the other.
-//
-// A partition's history runs through one lane at a time, so one copy has all that the other
-// has of it. Each copy can tell which from its own header alone, and both come to the same
-// answer. The partitions in which one is Ahead, with those that the other has Kept, make a
-// copy that has applied each lane as far as either had.
-
 import (
 	"bytes"
 	"errors"
@@ -15,6 +7,7 @@ import (
 	"github.com/homestead-db/homestead/internal/base/partition"
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/lane"
+	"github.com/homestead-db/homestead/internal/core/split"
 	"github.com/homestead-db/homestead/internal/redis/command"
 	"github.com/homestead-db/homestead/internal/storage/once"
 	"github.com/homestead-db/homestead/internal/storage/store"
@@ -24,10 +17,14 @@ import (
 type Part struct {
 	*store.Snapshot
 	cluster *topology.Cluster
+	shard   topology.Shard
+	other   lane.Vector
 	has     func(partition.Header) bool
+	splits  *split.Records // nil until they are read
 
 	// The last partition that was asked about, and the last slot, which is topology.Slots before the first.
 	name     []byte
+	nameSlot topology.Slot // as floors have the same names in all
 	included bool
 	slot     topology.Slot
 	spread   map[uint64]bool
@@ -35,16 +32,16 @@ type Part struct {
 }
 
 // Ahead returns the partitions that a copy may have later writes of than another.
-func Ahead(data *store.Snapshot, cluster *topology.Cluster, own, other lane.Vector) *Part {
-	return &Part{Snapshot: data, cluster: cluster, slot: topology.Slots, has: func(h partition.Header) bool {
+func Ahead(data *store.Snapshot, cluster *topology.Cluster, shard topology.Shard, own, other lane.Vector) *Part {
+	return &Part{Snapshot: data, cluster: cluster, shard: shard, other: other, slot: topology.Slots, has: func(h partition.Header) bool {
 		return other[h.From] < h.At || own[h.Lane] > other[h.Lane]
 	}}
 }
 
 // Kept returns all other partitions, as the other copy has them. It leaves out any that an
 // earlier merge brought without ending: see lane.Tear.
-func Kept(data *store.Snapshot, cluster *topology.Cluster, own, other lane.Vector) *Part {
-	return &Part{Snapshot: data, cluster: cluster, slot: topology.Slots, has: func(h partition.Header) bool {
+func Kept(data *store.Snapshot, cluster *topology.Cluster, shard topology.Shard, own, other lane.Vector) *Part {
+	return &Part{Snapshot: data, cluster: cluster, shard: shard, other: other, slot: topology.Slots, has: func(h partition.Header) bool {
 		return own[h.From] >= h.At && (other[h.From] < h.At || own[h.Lane] >= other[h.Lane])
 	}}
 }
@@ -62,22 +59,47 @@ func (p *Part) includes(slot topology.Slot, space store.Space, key []byte) bool 
 	}
 	name, id := command.Owner(slot, space, key)
 	if id != 0 {
-		return p.spreadIn(slot)[id]
+		included, owned := p.spreadIn(slot)[id]
+		if !owned { // a split may have yet to copy its key, or have deleted that first
+			return slot >= p.records().End(p.cluster, p.shard) && p.has(p.moverHeader())
+		}
+		return included
 	}
 	// History comes in no order, so each key looks its header up.
-	if p.name == nil || !bytes.Equal(name, p.name) {
+	if p.name == nil || !bytes.Equal(name, p.name) || slot != p.nameSlot {
 		header := partition.First(p.cluster, name, partition.Hash(name))
-		var malformed error
-		unread := p.Walk(slot, store.Headers, name, func(found, stored []byte) bool {
-			if bytes.Equal(found, name) {
-				header, malformed = partition.DecodeHeader(stored)
-			}
-			return false
-		})
-		p.err = errors.Join(p.err, unread, malformed)
-		p.name, p.included = append([]byte{}, name...), p.has(header)
+		stored, err := p.get(slot, store.Headers, name)
+		if stored != nil && err == nil {
+			header, err = partition.DecodeHeader(stored)
+		}
+		if p.err = errors.Join(p.err, err); err == nil && !split.IsLanes(name) && p.records().MoverDecides(p.cluster, p.shard, slot, header, p.other) {
+			header = p.moverHeader()
+		}
+		p.name, p.nameSlot, p.included = append([]byte{}, name...), slot, p.has(header)
 	}
 	return p.included
+}
+
+func (p *Part) get(slot topology.Slot, space store.Space, key []byte) (value []byte, _ error) {
+	err := p.Walk(slot, space, key, func(found, stored []byte) bool {
+		if bytes.Equal(found, key) {
+			value = stored
+		}
+		return false
+	})
+	return value, err
+}
+
+func (p *Part) moverHeader() partition.Header {
+	return partition.Header{Lane: split.MoverLane(p.cluster, p.shard)}
+}
+
+func (p *Part) records() *split.Records {
+	if p.splits == nil {
+		records, err := split.Read(p.cluster, p.shard, func(slot topology.Slot, key []byte) ([]byte, error) { return p.get(slot, store.Members, key) })
+		p.splits, p.err = &records, errors.Join(p.err, err)
+	}
+	return p.splits
 }
 
 // spreadIn returns the ids of a slot's values that are in the part.

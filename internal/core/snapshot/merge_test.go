@@ -1,8 +1,10 @@
 package snapshot
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 
@@ -10,6 +12,7 @@ import (
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/core/lane"
+	"github.com/homestead-db/homestead/internal/core/split"
 	"github.com/homestead-db/homestead/internal/redis/command"
 	"github.com/homestead-db/homestead/internal/storage/store"
 )
@@ -98,8 +101,8 @@ func (h *history) anyLimit(random *rand.Rand) (v lane.Vector) {
 }
 
 // merged stages both halves of a merge, a few keys at a time.
-func merged(into, from *store.Bank, own, source lane.Vector) *store.Bank {
-	for _, part := range []*Part{Ahead(from.Snapshot(), cluster, source, own), Kept(into.Snapshot(), cluster, own, source)} {
+func merged(shard topology.Shard, into, from *store.Bank, own, source lane.Vector) *store.Bank {
+	for _, part := range []*Part{Ahead(from.Snapshot(), cluster, shard, source, own), Kept(into.Snapshot(), cluster, shard, own, source)} {
 		for cursor, first := []byte(nil), true; first || len(cursor) > 0; first = false {
 			effects, next, err := part.Chunk(cursor, 256)
 			cursor = next
@@ -129,19 +132,91 @@ func TestAMergeKeepsMembersThatARestoreHasYetToGiveAKey(t *testing.T) {
 	h[partition.First(cluster, name, partition.Hash(name)).Lane] = []entry{{effects: pending.Commit(tx, 1, nil)}}
 	must(0, tx.End())
 	loaded, applied := h.apply(lane.Vector{lane.Position(len(h[0])), lane.Position(len(h[1])), lane.Position(len(h[2]))})
-	if digest(merged(newShard(), loaded, lane.Vector{}, applied)) != digest(loaded) {
+	if digest(merged(0, newShard(), loaded, lane.Vector{}, applied)) != digest(loaded) {
 		t.Error("the merge lacks them")
 	}
 }
 
-func TestAMergeHasWhatEitherCopyHadApplied(t *testing.T) {
+// take appends a step of a split to a lane of a history, whose every entry a bank has applied.
+func (h *history) take(data *store.Bank, shard topology.Shard, id lane.ID, step split.Step) {
+	var tx store.Tx
+	c, pending := step.Call(cluster, shard, id), data.NewPending()
+	pending.Begin(&tx, c.Slot)
+	result := must(split.Lane{Cluster: cluster, Shard: shard, Next: h.ends()[id] + 1, Applied: h.ends(), Date: 1}.Run(&tx, &c.Request))
+	e := entry{append(pending.Commit(&tx, 1, nil), result.Effects...), result.After}
+	must(0, errors.Join(tx.End(), data.Apply(e.effects)))
+	h[id] = append(h[id], e)
+}
+
+func (h *history) ends() lane.Vector {
+	return lane.Vector{lane.Position(len(h[0])), lane.Position(len(h[1])), lane.Position(len(h[2]))}
+}
+
+// idle gives each lane some entries that are for other slots.
+func (h *history) idle(entries int) {
+	for id := range h {
+		h[id] = append(h[id], make([]entry, entries)...)
+	}
+}
+
+// movingWrites returns what a history leaves in the slots of shard 1.
+func (h *history) movingWrites() (data *store.Bank, writes []store.Write) {
+	data, _ = h.apply(h.ends())
+	snapshot := data.Snapshot()
+	defer snapshot.Close()
+	effects, _, err := snapshot.Chunk(nil, 1<<30)
+	return data, slices.DeleteFunc(slices.Collect(store.Writes(must(effects, err))), func(w store.Write) bool {
+		return !cluster.SlotsOf(1).Has(w.Slot) || w.Space == store.Outcomes
+	})
+}
+
+func TestAMergeHasWhatEitherCopyOfANewShardHadApplied(t *testing.T) {
+	tryMerges(t, 1, 150, func(random *rand.Rand) (h history) {
+		parent, data, step := drawHistory(random), newShard(), split.Step{Op: split.Fill}
+		_, writes := parent.movingWrites()
+		h.idle(10)
+		for i, w := range writes {
+			if step.Arrival.Serial++; i == len(writes)-1 {
+				step.Arrival.Stage = split.Filled
+			}
+			step.Effects = store.AppendRange(nil, store.AppendPut(nil, w), cluster.SlotsOf(1), split.Rehome)
+			h.take(data, 1, 0, step)
+		}
+		link := split.Step{Op: split.Link, After: lane.Vector{h.ends()[0]}}
+		for id := range lane.ID(len(h)) {
+			h.take(data, 1, id, link)
+		}
+		return h
+	})
+}
+
+func TestAMergeHasWhatEitherCopyOfItsParentHadDeleted(t *testing.T) {
+	tryMerges(t, 0, 450, func(random *rand.Rand) history {
+		h, step := drawHistory(random), split.Step{Op: split.Depart, Departure: split.Departure{Child: 1, Phase: split.Closed}}
+		data, writes := h.movingWrites()
+		for id := range lane.ID(len(h)) {
+			h.take(data, 0, id, step)
+		}
+		step.Departure.Phase, step.After = split.Released, h.ends()
+		for _, w := range writes {
+			step.Effects = store.AppendDelete(nil, w)
+			h.take(data, 0, 0, step)
+			h.idle(5)
+		}
+		return h
+	})
+}
+
+func TestAMergeHasWhatEitherCopyHadApplied(t *testing.T) { tryMerges(t, 0, 600, drawHistory) }
+
+func tryMerges(t *testing.T, shard topology.Shard, seeds uint64, draw func(*rand.Rand) history) {
 	mixed := 0
-	for seed := range uint64(600) {
+	for seed := range seeds {
 		random := rand.New(rand.NewPCG(seed, 1))
-		h := drawHistory(random)
+		h := draw(random)
 		into, own := h.apply(h.anyLimit(random))
 		other, source := h.apply(h.anyLimit(random))
-		got := merged(into, other, own, source)
+		got := merged(shard, into, other, own, source)
 		if !own.Covers(&source) && !source.Covers(&own) {
 			mixed++
 		}

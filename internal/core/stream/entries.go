@@ -10,6 +10,7 @@ import (
 	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/core/lane"
 	"github.com/homestead-db/homestead/internal/core/sequencer"
+	"github.com/homestead-db/homestead/internal/core/split"
 )
 
 const (
@@ -28,22 +29,31 @@ func (s *Server) read(r *Request, respond func(*Response)) {
 	} else if leader := s.replica.Leader(); leader != 0 && leader != s.self {
 		s.env.Send(leader, &Query{}) // for the next read
 	}
-	if refusal := s.check(&r.Cursor); refusal != nil {
+	if refusal := s.refusal(r); refusal != nil {
 		respond(refusal)
 	} else if sources := s.replica.Lanes().Archived(r.Cursor.Positions(), maxEntries); len(sources) == 0 {
 		respond(s.gather(r, nil))
 	} else {
 		lanes := s.replica.Lanes()
 		s.replica.ReadBack(sources, r.MaxBytes, func(archive lane.Archive) {
-			if s.replica.Lanes() != lanes || s.unfit() != "" {
+			if s.replica.Lanes() != lanes || s.unfit(r.ForEvents) != "" {
 				respond(failure(Unavailable, "the replica has changed"))
-			} else if refusal := s.check(&r.Cursor); refusal != nil {
+			} else if refusal := s.refusal(r); refusal != nil {
 				respond(refusal)
 			} else {
 				respond(s.gather(r, archive))
 			}
 		})
 	}
+}
+
+// refusal returns nil unless a read must fail.
+func (s *Server) refusal(r *Request) *Response {
+	splits := s.replica.Splits()
+	if !r.ForEvents && r.Cursor[split.MoverLane(s.cluster, splits.Shard)].Position < splits.Own().Arrival.CopiedAt {
+		return failure(Gap, "the shard has been filled again")
+	}
+	return s.check(&r.Cursor)
 }
 
 // check returns nil if the replica can go on from a cursor. One that is merely ahead of the replica
@@ -153,7 +163,7 @@ func convert(id lane.ID, e *lane.Entry) (_ Entry, err error) {
 // watermark returns a leader's own.
 func (s *Server) watermark() (w Watermark, known bool) {
 	staleness, known := s.replica.Staleness()
-	if date, _ := s.replica.Date(); known && date != 0 && s.unfit() == "" {
+	if date, _ := s.replica.Date(); known && date != 0 && s.unfit(false) == "" {
 		return Watermark{date - Date(staleness), s.applied()}, true
 	}
 	return w, false

@@ -7,6 +7,7 @@ import (
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/core/lane"
+	"github.com/homestead-db/homestead/internal/core/split"
 )
 
 // A Date is a time since the Unix epoch, by the cluster's agreed clock. Zero is unknown.
@@ -104,6 +105,8 @@ type Request struct {
 	Cursor   Cursor
 	MaxBytes int
 	Hold     Hold
+	// ForEvents says that the reader is the replica's own relay, which takes no effects, and so may read a new shard's copy. It is not encoded.
+	ForEvents bool
 }
 
 // Code implements wire.Value.
@@ -156,6 +159,25 @@ type Response struct {
 	Date Date
 
 	Holds []Held
+
+	// Splits is how often the cluster's shards have been doubled. Moves has those of this shard's slots, as of Cursor or later.
+	Splits int
+	Moves  []Move
+}
+
+// A Move says when a range of slots was closed in its former shard, or else when it was opened in its new one.
+type Move struct {
+	To   topology.Shard
+	Open bool
+	Date Date
+}
+
+// Code implements wire.Value.
+func (m *Move) Code(c *wire.Codec) {
+	wire.Int(c, &m.To)
+	c.Bool(&m.Open)
+	wire.Int(c, &m.Date)
+	c.Require(m.To < topology.Slots)
 }
 
 // Code implements wire.Value.
@@ -173,6 +195,10 @@ func (r *Response) Code(c *wire.Codec) {
 	r.Cursor.Code(c)
 	wire.Int(c, &r.Date)
 	wire.Slice(c, &r.Holds, maxHolds, (*Held).Code)
+	if c.Since(split.Since) {
+		wire.Int(c, &r.Splits)
+		wire.Slice(c, &r.Moves, topology.Slots, (*Move).Code)
+	}
 }
 
 // A Hold asks a replica to keep the entries that a reader has yet to store.

@@ -10,6 +10,7 @@
 package stream
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -17,6 +18,7 @@ import (
 	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/core/lane"
 	"github.com/homestead-db/homestead/internal/core/snapshot"
+	"github.com/homestead-db/homestead/internal/core/split"
 	"github.com/homestead-db/homestead/internal/storage/headroom"
 )
 
@@ -42,6 +44,7 @@ type Replica interface {
 	// Doubted reports that its data may differ from the other replicas'. Reading a snapshot can bring that out.
 	Doubted() bool
 	Lanes() *lane.State
+	Splits() *split.State
 	Snapshot() snapshot.Source
 	// ReadBack is lane.Env's.
 	ReadBack(sources []lane.Source, maxBytes int, done func(lane.Archive))
@@ -75,11 +78,11 @@ func NewServer(cluster *topology.Cluster, self topology.NodeID, env Env, replica
 // Serve answers a request, at once or after work in the background.
 func (s *Server) Serve(r *Request, done func(*Response)) {
 	respond := func(response *Response) {
-		response.Leads = s.replica.Leader() == s.self
+		response.Leads, response.Splits, response.Moves = s.replica.Leader() == s.self, s.cluster.Splits(), s.moves()
 		done(response)
 	}
 	r.MaxBytes = min(max(r.MaxBytes, 1), maxBytes)
-	switch cause := s.unfit(); {
+	switch cause := s.unfit(r.ForEvents); {
 	case r.Op == Close:
 		s.closeIf(func(o *openSnapshot) bool { return o.id == r.Snapshot })
 		respond(&Response{})
@@ -100,13 +103,28 @@ func (s *Server) Serve(r *Request, done func(*Response)) {
 
 func failure(f Failure, cause string) *Response { return &Response{Failure: f, Cause: cause} }
 
-func (s *Server) unfit() string {
+func (s *Server) unfit(forEvents bool) string {
 	if cause := s.replica.Unfit(); cause != "" {
 		return "the replica waits for " + cause
 	} else if slices.ContainsFunc(s.replica.Lanes().Logs[:len(s.cluster.Founded())], func(l lane.Log) bool { return l.Modern == 0 }) {
 		return "a lane has yet to get an owner" // until then, replicas may leave out some of its writes
+	} else if splits := s.replica.Splits(); !splits.Known || !forEvents && splits.Progress().Stage < split.Following {
+		return "the shard is new, and has yet to get its data, or the replica has just started"
 	}
 	return ""
+}
+
+func (s *Server) moves() (all []Move) {
+	splits := s.replica.Splits()
+	if opened := splits.Own().Arrival.Opened; opened != 0 {
+		all = append(all, Move{To: splits.Shard, Open: true, Date: Date(opened)})
+	}
+	for _, d := range splits.Own().Departures {
+		if d.Phase >= split.Closed {
+			all = append(all, Move{To: d.Child, Open: d.Opened != 0, Date: Date(cmp.Or(d.Opened, d.Date))})
+		}
+	}
+	return all
 }
 
 // Receive handles a message from another replica.

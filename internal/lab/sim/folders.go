@@ -16,14 +16,14 @@ import (
 func (p *process) mourn(c *cell.Cell) {
 	if p.regions-p.added == 2 && p.node.Region < 2 && p.bereaved().Has(1-p.node.Region) && strings.Contains(c.Status().Waiting, "has restarted too") {
 		p.cover("operator: vouch for a region of two")
-		order := call.Request{Kind: call.Vouch, Slot: p.cluster.SlotsOf(c.Shard()).First}
+		order := call.Request{Kind: call.Vouch, Slot: p.cluster.SlotsOf(c.Shard()).First, Target: c.Shard().Target()}
 		p.life.deliver(p.life.host.Prepare(&call.Call{Request: order, Done: func(*call.Call) {}}))
 	}
 	for _, id := range c.Unmounted() {
 		if p.processes[id-1].node.Region == p.node.Region && p.mayMourn() {
 			p.cover("operator: declare a folder lost")
 			p.stopKeepers(c)
-			order := call.Request{Kind: call.DeclareNodeLost, Node: id, Slot: p.cluster.SlotsOf(c.Shard()).First}
+			order := call.Request{Kind: call.DeclareNodeLost, Node: id, Slot: p.cluster.SlotsOf(c.Shard()).First, Target: c.Shard().Target()}
 			p.life.deliver(p.life.host.Prepare(&call.Call{Request: order, Done: p.heedRefusal}))
 		}
 	}

@@ -35,6 +35,8 @@ type layout struct {
 	regions, nodesPerRegion, shards int
 	// added of those regions, the last, are left out of the founding.
 	added int
+	// splits is how often the shards will be doubled. Their number grows as that is ordered.
+	splits int
 
 	// zones is how many each region's nodes take turns in, if any.
 	zones int

@@ -33,7 +33,7 @@ func (l *life) shuffleShards() {
 	if len(l.reactors) == 1 {
 		return
 	}
-	shard, part := topology.Shard(l.random.IntN(l.shards)), l.random.IntN(len(l.reactors))
+	shard, part := topology.Shard(l.random.IntN(l.shape.MaxShards())), l.random.IntN(len(l.reactors))
 	l.deliver(host.Exclusive(func() { l.host.Move(shard, part) }))
 	l.after(l.between(0, 500*millisecond), func() { l.do(l.shuffleShards) })
 }

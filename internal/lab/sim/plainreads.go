@@ -17,7 +17,7 @@ func (l *life) readPlainly(r *request, c *call.Call) (answered bool) {
 	}
 	var cursors *call.Cursors
 	if r.token != nil {
-		cursors = &call.Cursors{Session: c.Session}
+		cursors = &call.Cursors{Session: c.Session, Target: c.Target}
 	}
 	lookups := call.Lookups{Stream: c.Stream}
 	for _, args := range c.Program.Commands {
@@ -50,13 +50,13 @@ func (l *life) passOn(r *request, c *call.Call) {
 		l.host.Submit(l.host.Prepare(c))
 		l.host.Flush()
 	}
-	leader := l.host.Directory().Layout().Shards[w.cluster.ShardOf(c.Slot)].Leader.Node
+	leader := l.host.Directory().Layout().Shards[l.shape.ShardOf(c.Slot)].Leader.Node
 	if !w.batchesReads || r.stream != 0 || r.Kind != history.Read || c.Kind == call.StrongRead || len(c.Program.Commands) != 2 ||
 		leader == 0 || leader == l.node.ID || !l.host.Unhindered(c.Stream, &call.Lookup{Partition: c.Partition, Slot: c.Slot}) {
 		submit()
 		return
 	}
-	read := proxy.Read{Words: c.Program.Commands[0], NoMove: c.Kind == call.BoundedRead, InSession: r.token != nil, Cursors: call.Cursors{Session: c.Session}}
+	read := proxy.Read{Words: c.Program.Commands[0], NoMove: c.Kind == call.BoundedRead, InSession: r.token != nil, Cursors: call.Cursors{Session: c.Session, Target: c.Target}}
 	b, began := &proxy.Batch{Node: leader, Reads: proxy.Reads{Stream: c.Stream, All: []proxy.Read{read}}}, l.Now()
 	b.Done = func() {
 		if answer := b.All[0]; len(answer.Reply) == 0 {

@@ -69,7 +69,11 @@ func TestRegionsComeAndGo(t *testing.T) {
 	runs.SetLimit(runtime.GOMAXPROCS(0))
 	for seed := first; seed <= last; seed++ {
 		runs.Go(func() error {
-			if err := run(seed, true, flaggedTrace()).Err; err != nil {
+			draw := drawResizing
+			if seed%darkResizeEvery == 0 {
+				draw = drawDarkAddition
+			}
+			if err := run(seed, draw, flaggedTrace()).Err; err != nil {
 				t.Errorf("seed %d: %v", seed, err)
 			}
 			return nil

@@ -83,8 +83,11 @@ func (w *world) callFor(r *request) *call.Call {
 	if c.Stream == 0 {
 		c.Stream = call.Stream(w.nextStream())
 	}
+	if r.via != nil {
+		c.Target = r.via.shardOf(c.Slot).Target()
+	}
 	if r.token != nil {
-		c.Session = r.token[w.cluster.ShardOf(c.Slot)]
+		c.Session = r.token[c.Target-1]
 		c.After = c.Session.Positions
 	}
 	c.Program.Mode = command.Atomic
@@ -171,7 +174,7 @@ func (w *world) settle(r *request, c *call.Call) {
 		w.end(r, history.Unknown, string(c.Reply))
 		return
 	case r.token != nil:
-		r.token[w.cluster.ShardOf(c.Slot)].Merge(c.Cursor())
+		r.token[c.Target-1].Merge(c.Cursor())
 	}
 	switch reply, _, err := resp.ParseReply(c.Reply); {
 	case err == nil && r.Guarded && reply.IsError() && strings.HasPrefix(string(reply.Bytes), "ABORTED"):
@@ -180,7 +183,7 @@ func (w *world) settle(r *request, c *call.Call) {
 		w.end(r, history.Refused, string(reply.Bytes))
 	case err == nil && !reply.IsError() && w.decode(r, reply):
 		if r.Kind == history.Write {
-			w.receipts = append(w.receipts, receipt{r.Partition, r.Position, c.Seen})
+			w.receipts = append(w.receipts, receipt{r.Partition, r.Position, c.Seen, w.cluster.Route(c.Slot, c.Target)})
 		}
 		w.end(r, history.OK, "")
 	default:
@@ -254,7 +257,7 @@ func (w *world) order(region topology.Region, kind call.Kind, about topology.Reg
 func (w *world) command(region topology.Region, order call.Request) (taken *int) {
 	taken = new(int)
 	for shard := range topology.Shard(w.shards) {
-		order.Slot = w.cluster.SlotsOf(shard).First
+		order.Slot, order.Target = w.cluster.SlotsOf(shard).First, shard.Target()
 		c := &call.Call{Request: order}
 		c.Done = func(c *call.Call) {
 			if c.Outcome == call.Answered {
@@ -262,7 +265,7 @@ func (w *world) command(region topology.Region, order call.Request) (taken *int)
 			}
 			w.heedRefusal(c)
 		}
-		if l := w.gateway(region).life; l != nil {
+		if l := w.gateway(region).life; l != nil && int(shard) < l.shape.MaxShards() {
 			l.do(func() { l.deliver(l.host.Prepare(c)) })
 		}
 	}

@@ -19,6 +19,7 @@ const (
 	disasterEvery   = 37
 	rushEvery       = 41
 	resizeEvery     = 13
+	splitEvery      = 17
 )
 
 // Result is what came of a run.
@@ -34,10 +35,10 @@ func newRandom(seed uint64) *rand.Rand { return rand.New(rand.NewPCG(seed, 0x686
 
 // Run simulates the cluster, the clients and the faults that a seed stands for.
 // Runs share nothing, so many may go on at once.
-func Run(seed uint64, trace Trace) Result { return run(seed, false, trace) }
+func Run(seed uint64, trace Trace) Result { return run(seed, nil, trace) }
 
-// run can have any seed add and remove regions.
-func run(seed uint64, resizing bool, trace Trace) Result {
+// run can have any seed draw one kind of script.
+func run(seed uint64, draw func(*rand.Rand, *layout) func(*world), trace Trace) Result {
 	random := newRandom(seed)
 	l := randomLayout(random)
 	l.realFiles = seed%realFilesEvery == 0
@@ -46,10 +47,8 @@ func run(seed uint64, resizing bool, trace Trace) Result {
 	}
 	var script func(*world)
 	switch {
-	case resizing && seed%darkResizeEvery == 0:
-		script = drawDarkAddition(random, &l)
-	case resizing:
-		script = drawResizing(random, &l)
+	case draw != nil:
+		script = draw(random, &l)
 	case seed%ordealEvery == 0:
 		script = drawOrdeal(seed/ordealEvery, &l)
 	case seed%attritionEvery == 0:
@@ -60,6 +59,8 @@ func run(seed uint64, resizing bool, trace Trace) Result {
 		script = (*world).rush
 	case seed%resizeEvery == 0:
 		script = drawResizing(random, &l)
+	case seed%splitEvery == 0:
+		script = drawSplitting(random, &l)
 	default:
 		script = drawTorment(random, &l)
 	}

@@ -50,7 +50,7 @@ func (w *world) startWorkload(think time.Duration, moves float64) *workload {
 		l.later((&connection{workload: l, region: region}).pipeline)
 	}
 	for range 3 {
-		t := &traveller{workload: l, session: w.nextStream(), token: make([]lane.Cursor, w.shards)}
+		t := &traveller{workload: l, session: w.nextStream(), token: make([]lane.Cursor, w.cluster.Shards<<w.splits)}
 		t.region, t.partition = w.anyRegion(), pick(w.random, l.partitions...)
 		l.later(t.request)
 	}

@@ -211,7 +211,7 @@ func (d *description) clusterFile(p *problems, founded *topology.Cluster) *clust
 // keepIdentities carries over what the nodes have recorded on their disks.
 func (f *clusterFile) keepIdentities(p *problems, founded *topology.Cluster) {
 	f.ID, f.Shards = founded.ID, cmp.Or(f.Shards, founded.Shards)
-	p.require(f.Shards == founded.Shards, "the cluster was founded with %d shards, which cannot change", founded.Shards)
+	p.require(f.Shards == founded.Shards, "the cluster was founded with %d shards, and its description keeps that number: see `homestead shards split`", founded.Shards)
 	if !f.keepRegions(p, founded) {
 		return
 	}

@@ -32,6 +32,7 @@ func eventLines(s outbox.Status) (lines []string) {
 	add(s.Waiting > 0, s.SendTrouble, "Sends waiting: %d, the oldest for %v", s.Waiting, age(s.OldestSeconds))
 	add(s.Failed > 0, "", "Sends that have failed since the nodes started: %d. They are in the stream %s", s.Failed, event.ErrorsKey)
 	add(s.LagSeconds > outbox.LateSeconds, s.FeedTrouble, "The feeds are %v behind", age(s.LagSeconds))
+	add(s.SplitTrouble != "", s.SplitTrouble, "The split of the shards is held up")
 	add(s.Gaps > 0, "", "The feeds have lost changes, so their readers have been given an error")
 	return lines
 }

@@ -48,10 +48,10 @@ func (p *Program) CountRequest() (q CountRequest, ok bool) {
 	return CountRequest{time.Duration(waited), is(p.Commands[0][1], countFew), is(p.Commands[0][0], leftoversName)}, ok
 }
 
-// Count answers the request from a snapshot.
-func (q CountRequest) Count(sn *store.Snapshot) (c keycount.Count, _ error) {
+// Count answers the request from a snapshot, of which the slots before end are served.
+func (q CountRequest) Count(sn *store.Snapshot, end topology.Slot) (c keycount.Count, _ error) {
 	if !q.Leftovers {
-		return CountKeys(sn, q.InPassing)
+		return CountKeys(sn, end, q.InPassing)
 	}
 	left, err := HasLeftovers(sn)
 	if left {
@@ -63,16 +63,16 @@ func (q CountRequest) Count(sn *store.Snapshot) (c keycount.Count, _ error) {
 // keysInPassing take about a twentieth of a second to count.
 const keysInPassing = 200_000
 
-// CountKeys counts users' keys. As in Valkey, one that is overdue counts until it is deleted.
-func CountKeys(sn *store.Snapshot, inPassing bool) (c keycount.Count, err error) {
+// CountKeys counts users' keys in the slots before end. As in Valkey, one that is overdue counts until it is deleted.
+func CountKeys(sn *store.Snapshot, end topology.Slot, inPassing bool) (c keycount.Count, err error) {
 	tooMany := func() bool { return inPassing && c.Keys > keysInPassing }
 	count := func(n *int64, space store.Space, from, to []byte, prefixBytes int) {
 		if err == nil && !tooMany() {
 			err = sn.EachKey(space, from, to, func(slot topology.Slot, key []byte) bool {
-				if !partition.Hidden(slot, key[prefixBytes:]) {
+				if slot < end && !partition.Hidden(slot, key[prefixBytes:]) {
 					*n++
 				}
-				return !tooMany()
+				return slot < end && !tooMany()
 			})
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/storage/keycount"
 )
 
@@ -45,7 +46,7 @@ func TestReportsAddUpToTheNumberOfKeys(t *testing.T) {
 			}
 		}
 		snapshot := h.shard.Snapshot()
-		counted, err := CountKeys(snapshot, false)
+		counted, err := CountKeys(snapshot, topology.Slots, false)
 		if snapshot.Close(); err != nil || counted != sum {
 			t.Fatalf("after %d programs there are %+v (%v), and the reports come to %+v", step, counted, err, sum)
 		}

@@ -26,7 +26,7 @@ func Owner(slot topology.Slot, space store.Space, key []byte) (name []byte, id u
 	switch string(key[:deadlineBytes]) {
 	case receivedPrefix:
 		return key[deadlineBytes+senderBytes:], 0
-	case catalogPrefix, progressPrefix:
+	case catalogPrefix, progressPrefix, splitPrefix:
 		return key[deadlineBytes:], 0
 	}
 	return partition.OfStored(slot, key[deadlineBytes:]), 0

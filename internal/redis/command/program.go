@@ -37,6 +37,8 @@ const (
 	Ready
 	// Relay is the cluster's own work on feeds and sends, since format 6. Commands[0] begins with an event.Op.
 	Relay
+	// Split is a step in moving slots to a new shard, since format 8. No Runner runs it: see package split.
+	Split Mode = 100
 )
 
 // A Watch is a key's version, which is zero if it is missing. If that has changed, a Multi does nothing.
@@ -66,7 +68,7 @@ type Program struct {
 // Code describes the program's encoding.
 func (p *Program) Code(c *wire.Codec) {
 	wire.Int(c, &p.Mode)
-	c.Require(p.Mode <= Relay)
+	c.Require(p.Mode <= Relay || p.Mode == Split)
 	c.Bool(&p.RESP3)
 	c.Bytes(&p.Once)
 	if c.Since(5) {

@@ -13,8 +13,12 @@ const (
 	receivedPrefix = "\x00\x00\x00\x00\x00\x00\x00\x00\x80\x00\x00\x00\x00\x00\x00\x03"
 	catalogPrefix  = "\x00\x00\x00\x00\x00\x00\x00\x00\x80\x00\x00\x00\x00\x00\x00\x04"
 	progressPrefix = "\x00\x00\x00\x00\x00\x00\x00\x00\x80\x00\x00\x00\x00\x00\x00\x05"
+	splitPrefix    = "\x00\x00\x00\x00\x00\x00\x00\x00\x80\x00\x00\x00\x00\x00\x00\x64"
 	outboxPrefix   = store.OutboxPrefix
 )
+
+// SplitKey returns the key in Members of what a lane's partition stores about splits.
+func SplitKey(name []byte) []byte { return append([]byte(splitPrefix), name...) }
 
 // RelayProgram returns the program for an operation.
 func RelayProgram(op event.Op, words ...[]byte) Program {

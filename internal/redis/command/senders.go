@@ -15,8 +15,10 @@ import (
 
 // A value that was sent has been in its sender's outbox, and so may still be in the files and logs of the sender's shard.
 // So a receiver lists the other shards that have sent to it. Its erasure sends each a tombstone, which makes a purge due there.
+//
+// A split may copy an outbox at any time. So the list names founding shards, and every shard that is split from one is purged.
 
-// sendersPrefix begins the key of that list, which has the first slot of each shard.
+// sendersPrefix begins the key of that list, which has the first slot of each.
 const sendersPrefix = "\x00\x00\x00\x00\x00\x00\x00\x00\x80\x00\x00\x00\x00\x00\x00\x10"
 
 const slotBytes = 2
@@ -25,12 +27,15 @@ const slotBytes = 2
 const SendersSince wire.Version = 7
 
 func (r *Runner) noteSender(from []byte) {
-	shards := r.env.Shards
-	shard := shards.ShardOf(partition.Slot(from))
-	if shard == shards.ShardOf(partition.Slot(r.env.Partition)) {
+	cluster := r.env.Topology
+	if cluster == nil {
 		return
 	}
-	first := uint16(shards.SlotsOf(shard).First)
+	shard := cluster.FounderOf(partition.Slot(from))
+	if cluster.Room == 0 && shard == cluster.FounderOf(partition.Slot(r.env.Partition)) {
+		return
+	}
+	first := uint16(cluster.SlotsOf(shard).First)
 	list, _ := r.load(store.Members, r.ownKey(sendersPrefix))
 	for i := 0; i+slotBytes <= len(list); i += slotBytes {
 		if binary.BigEndian.Uint16(list[i:]) == first {
@@ -40,15 +45,16 @@ func (r *Runner) noteSender(from []byte) {
 	r.put(store.Members, r.ownKey(sendersPrefix), binary.BigEndian.AppendUint16(slices.Clone(list), first))
 }
 
-// purgeSenders does nothing in a folder that was set aside, which is in no cluster.
 func (r *Runner) purgeSenders(atMillis int64) {
 	list, found := r.load(store.Members, r.ownKey(sendersPrefix))
-	if !found || r.env.Shards.Count() == 0 {
+	if !found || r.env.Topology == nil {
 		return
 	}
 	for list = slices.Clone(list); len(list) >= slotBytes; list = list[slotBytes:] {
 		slot := topology.Slot(binary.BigEndian.Uint16(list) % topology.Slots)
-		r.post(purgeStep(slot, atMillis, math.MaxInt64))
+		for _, part := range r.env.Topology.PartsOf(r.env.Topology.FounderOf(slot)) {
+			r.post(purgeStep(part.First, atMillis, math.MaxInt64))
+		}
 	}
 	r.delete(store.Members, r.ownKey(sendersPrefix))
 }
@@ -62,6 +68,11 @@ func purgeStep(slot topology.Slot, atMillis, unlessAfter int64) (name []byte, wo
 // Tombstone returns the effects by which HS.LOAD stores a partition's.
 func Tombstone(name []byte, atMillis int64) []byte {
 	return store.AppendPut(nil, store.Write{Slot: partition.Slot(name), Space: store.Members, Key: appendTombstoneKey(nil, name), Value: binary.AppendUvarint(nil, uint64(atMillis))})
+}
+
+// PurgeOrder returns effects that make a purge due in whichever shard applies them.
+func PurgeOrder(slot topology.Slot, atMillis int64) []byte {
+	return Tombstone(purgeTag(purgeNumbers()[slot]), atMillis)
 }
 
 // FirstPurge returns a program that makes a purge due in a shard, and that fails with LoadErasedCode ever after.

@@ -10,7 +10,7 @@ import (
 
 func TestErasingAReceiverHasItsSendersShardPurge(t *testing.T) {
 	sender, receiver, cluster := newHome(t), newReceiver(t), topology.Cluster{Shards: 64}
-	receiver.env.Shards = cluster.Map()
+	receiver.env.Topology = &cluster
 	expectPurge := func(want bool, when string) {
 		t.Helper()
 		if sender.shard.PurgeAwaitsCheckpoint() != want {
@@ -49,7 +49,7 @@ func TestErasingAReceiverPurgesASendThatWasRestoredAfterItHadRun(t *testing.T) {
 	sender.expect(program(Atomic, "hs.send set {q} secret"), "*1 +OK")
 	sends := sender.outbox()
 	receiver.deliverAll(sends)
-	receiver.env.Shards, sends[0].Restored = topology.EvenShards(64), true
+	receiver.env.Topology, sends[0].Restored = &topology.Cluster{Shards: 64}, true
 	receiver.deliverAll(sends)
 	if receiver.check("hs.erase {q}", ":1"); len(receiver.outbox()) != 1 {
 		t.Error("the sender's shard is not told")

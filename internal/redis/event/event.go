@@ -34,6 +34,8 @@ const (
 	// Fenced and Unfenced have the name of a partition that a restore writes in steps.
 	Fenced
 	Unfenced
+	// Split has the lane's new split.Record, since format 8.
+	Split Kind = 100
 )
 
 // An Event is something that a write has done, beside its effects.
@@ -78,6 +80,8 @@ func Encode(v wire.Value) []byte {
 	format := Since
 	if later, ok := v.(interface{ needsFormat7() bool }); ok && later.needsFormat7() {
 		format = 7
+	} else if other, ok := v.(interface{ Since() wire.Version }); ok {
+		format = other.Since()
 	}
 	return format.Append(make([]byte, 0, 128), stamped{v})
 }

@@ -4,6 +4,7 @@ package keyspace
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -63,9 +64,9 @@ func (c *Counter) Leftovers(stream call.Stream) Count {
 	return k.sum(c.Shards())
 }
 
-// Shards returns all that there are.
+// Shards returns all that there may be.
 func (c *Counter) Shards() []topology.Shard {
-	shards := make([]topology.Shard, c.Cluster.Shards)
+	shards := make([]topology.Shard, c.Cluster.MaxShards())
 	for i := range shards {
 		shards[i] = topology.Shard(i)
 	}
@@ -123,13 +124,16 @@ func (c *Counter) askShards(k *survey, shards []topology.Shard, asked command.Co
 		patience = passingWait - 2*countingPause
 	}
 	k.shards = make(map[topology.Shard]Count, len(shards))
+	holders := c.Cluster.Map()
+	shards = slices.DeleteFunc(slices.Clone(shards), func(s topology.Shard) bool { _, some := holders.SlotsOf(s); return !some })
 	for {
 		calls, waited := make([]*call.Call, len(shards)), time.Since(k.began)
 		asked.Waited = waited
 		request := asked.Command()
 		for i, shard := range shards {
+			slots, _ := holders.SlotsOf(shard) // one that has given the last away refuses, as its count would be short
 			q := &call.Call{Request: call.Request{Stream: k.stream}, Waited: k.queued + waited}
-			calls[i], q.Kind, q.Slot, q.Program.Commands = q, call.Survey, c.Cluster.SlotsOf(shard).First, [][][]byte{request}
+			calls[i], q.Kind, q.Slot, q.Target, q.Program.Commands = q, call.Survey, slots.End-1, shard.Target(), [][][]byte{request}
 		}
 		c.Do(calls)
 		var counting []topology.Shard

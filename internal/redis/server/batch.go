@@ -137,7 +137,7 @@ func (c *conn) openSession(r *request, token []byte) bool {
 		c.server.tokens.Open(&s.Session, token, c.server.options.Cluster.ShardOf(r.key.Slot)) != nil || s.Strong {
 		return false
 	}
-	r.session, r.key.Cursors, s.cursors.Session = s, &s.cursors, s.Cursor()
+	r.session, r.key.Cursors, s.cursors.Session, s.cursors.Target = s, &s.cursors, s.Cursor(), s.Target()
 	return true
 }
 

@@ -20,9 +20,9 @@ func (c *conn) staysOn(slot topology.Slot, branch lane.Branch) bool {
 	}
 	q, cluster := &c.queue, c.server.options.Cluster
 	if q.branches == nil {
-		q.branches = make([]lane.Branch, cluster.Shards)
+		q.branches = make([]lane.Branch, cluster.MaxShards())
 	}
-	seen := &q.branches[cluster.ShardOf(slot)]
+	seen := &q.branches[cluster.RangeOf(slot)] // as a new shard is on the branch that its parent was
 	if *seen == 0 {
 		*seen = branch
 	}

@@ -52,7 +52,7 @@ func (c *conn) hsDo(args [][]byte) error {
 	} else if err != nil {
 		return refusal("BADTOKEN " + err.Error())
 	}
-	if k.After, k.Session = w.session.After, w.session.Cursor(); k.Kind == call.Read && w.session.Strong {
+	if k.After, k.Session, k.Target = w.session.After, w.session.Cursor(), w.session.Target(); k.Kind == call.Read && w.session.Strong {
 		k.Promote()
 	}
 	c.dispatch(shape{token: true})

@@ -84,7 +84,7 @@ func (c *conn) askLeader(r *request) {
 	r.asked, r.index = b, len(b.All)
 	b.Node, b.All = node, append(b.All, proxy.Read{Words: r.command, NoMove: r.key.NoMove, InSession: r.session != nil})
 	if r.session != nil {
-		b.All[r.index].Session = r.key.Cursors.Session
+		b.All[r.index].Session, b.All[r.index].Target = r.key.Cursors.Session, r.key.Cursors.Target
 	}
 }
 

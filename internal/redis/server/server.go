@@ -210,7 +210,7 @@ func newServer(o Options, l limits) (*Server, error) {
 	s.keyspace.Cluster, s.keyspace.Do = o.Cluster, s.submitAll
 	s.turns.redirects.Patience, s.blocked.Patience = l.fetchTime, l.blindTime
 	s.scheduler, s.firstQueue = fiber.NewScheduler(o.Loop)
-	s.windows = newWindows(o.Cluster.Shards, s.budget)
+	s.windows = newWindows(o.Cluster.MaxShards(), s.budget)
 	if o.TLS != nil {
 		s.handshakes = handshake.NewTurns(o.TLS)
 	}

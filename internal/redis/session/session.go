@@ -138,6 +138,9 @@ func (s *Session) Cursor() lane.Cursor {
 	return seen
 }
 
+// Target returns the shard that the session was opened for.
+func (s *Session) Target() topology.Target { return s.shard.Target() }
+
 // Open checks a token and looks the shard up in it. An empty token starts a
 // session. The session refers to the token's memory until it is copied.
 func (i *Issuer) Open(s *Session, token []byte, shard topology.Shard) error {

@@ -78,10 +78,14 @@ func (s Source) ByShard(endpointsOf func(topology.Shard) (topology.Endpoint, map
 		}
 		m.give(topology.SlotRange{First: first, End: end}, p)
 	}
-	for shard := range topology.Shard(s.Cluster.Shards) {
+	holders := s.Cluster.Map()
+	for _, shard := range holders.Shards() {
 		endpoint, exceptions := endpointsOf(shard)
-		rest := s.Cluster.SlotsOf(shard)
+		rest, _ := holders.SlotsOf(shard)
 		for _, slot := range slices.Sorted(maps.Keys(exceptions)) {
+			if !rest.Has(slot) { // it has just gone to a new shard
+				continue
+			}
 			give(rest.First, slot, endpoint)
 			give(slot, slot+1, exceptions[slot])
 			rest.First = slot + 1

@@ -40,7 +40,7 @@ func (t *Table) Inherit(folder, identity, address string) error {
 
 func (t *Table) inheritFrom(path string, address uint64) error {
 	content, err := os.ReadFile(path)
-	if err != nil || len(content) != headerBytes+wordBytes+len(t.slots) || binary.NativeEndian.Uint64(content[addressOffset:]) != address {
+	if err != nil || len(content) <= headerBytes+wordBytes || (len(content)-headerBytes-wordBytes)%slotBytes != 0 || binary.NativeEndian.Uint64(content[addressOffset:]) != address {
 		return err
 	}
 	info, err := os.Lstat(path)
@@ -56,7 +56,7 @@ func (t *Table) inheritFrom(path string, address uint64) error {
 	if _, err := file.ReadAt(content, 0); err != nil { // now that it cannot change
 		return err
 	}
-	for shard := range topology.Shard(len(t.slots) / slotBytes) {
+	for shard := range topology.Shard(min(len(t.slots), len(last.slots)) / slotBytes) {
 		// A broken mark shows nothing, and may be that of a folder which only stood in for this one.
 		if _, mark := last.slot(shard); binary.NativeEndian.Uint64(mark) != uint64(provenance.Broken) {
 			last.demote(shard)

@@ -1,6 +1,7 @@
 package marks
 
 import (
+	"cmp"
 	"os"
 	"path/filepath"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"time"
 	"unsafe"
 
+	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/group"
 	"github.com/homestead-db/homestead/internal/storage/provenance"
 )
@@ -220,4 +222,23 @@ func TestANeighbourRemovesOnlyMarksThatHaveLongBeenUnused(t *testing.T) {
 	look(2*orphanTime, true)
 	look(orphanTime/2, true)
 	look(orphanTime, false)
+}
+
+func TestMarksOutlastAChangeInTheNumberOfShards(t *testing.T) {
+	folder, instance := t.TempDir(), uint64(0)
+	t.Cleanup(func() { _ = Forget(folder) })
+	for i, shards := range []int{4, 8, 4, 8} {
+		table, err := Open(folder, "a", shards)
+		if err != nil {
+			t.Fatal(err)
+		}
+		instance = cmp.Or(instance, table.Instance)
+		if mark, found := table.Load(topology.Shard(shards - 1)); table.Instance != instance || found != (i >= 2) || found && mark != example {
+			t.Errorf("start %d finds %+v (%v)", i, mark, found)
+		}
+		table.Store(topology.Shard(shards-1), example)
+		if err := table.Close(); err != nil {
+			t.Fatal(err)
+		}
+	}
 }

@@ -96,7 +96,13 @@ func openAsOf(booted time.Duration, folder, identity string, shards int) (_ *Tab
 		return nil, err
 	}
 	size := headerBytes + wordBytes + shards*slotBytes
-	if info.Size() != int64(size) {
+	// The slots of shards that a split adds are new to the table, and it keeps those that this start does not know of yet.
+	if slots := int(info.Size()) - headerBytes - wordBytes; slots > 0 && slots%slotBytes == 0 {
+		if _, err := file.WriteAt(make([]byte, max(0, size-int(info.Size()))), info.Size()); err != nil {
+			return nil, err
+		}
+		size = max(size, int(info.Size()))
+	} else {
 		// Written out, so that a lack of memory is an error now and not a fault later.
 		fresh := make([]byte, size)
 		copy(fresh[:unusedOffset], folder)

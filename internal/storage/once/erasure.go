@@ -70,3 +70,8 @@ func (m *Markers) Note(key, stored []byte) bool {
 	m.latest[string(key)] = o.Deadline
 	return true
 }
+
+// MarkerForAll returns a stored marker, with its key, that erases every outcome which an outcome's partition can have so far.
+func MarkerForAll(key []byte, nowMillis int64) (markerKey, stored []byte) {
+	return markerOf(key), (&Outcome{Deadline: nowMillis + longestRetention.Milliseconds() + 2*millisPerMinute, RESP2: []byte{0}}).Append(nil)
+}

@@ -60,3 +60,28 @@ func AppendPut(effects []byte, w Write) []byte {
 	endTransaction(effects[start:])
 	return effects
 }
+
+// AppendDelete appends a transaction that deletes a write's key.
+func AppendDelete(effects []byte, w Write) []byte {
+	return appendTransaction(effects, w.Slot, func(buf []byte) []byte { return appendRecord(buf, opDelete, w.Space, w.Key, nil) })
+}
+
+// AppendRange appends the transactions of some effects that are in a range of slots. Each header that they put is edited.
+func AppendRange(picked, effects []byte, slots topology.SlotRange, edit func(header []byte) []byte) []byte {
+	for slot, body, rest, ok := cutTransaction(effects); ok; slot, body, rest, ok = cutTransaction(rest) {
+		if !slots.Has(slot) {
+			continue
+		}
+		picked = appendTransaction(picked, slot, func(buf []byte) []byte {
+			for _, r := range records(body, 0) {
+				if value, put := r.stored(); put && r.space() == Headers {
+					buf = appendRecord(buf, opPut, Headers, r.key(), edit(value))
+				} else {
+					buf = append(buf, r...)
+				}
+			}
+			return buf
+		})
+	}
+	return picked
+}

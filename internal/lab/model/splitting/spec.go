@@ -3,6 +3,7 @@
 //
 // Each lane is a log whose final entries survive, as package recovery shows. A takeover, a lost region or an
 // old disk takes all else: a lane's other entries, what its owner and the movers remember, and a replica's progress.
+// Only an operator's order takes final entries. No step relies on the slot map, so any process's may be old for ever.
 package splitting
 
 import (
@@ -35,10 +36,14 @@ type Rules struct {
 	OpenFirst bool
 	// DeleteLast keeps the parent's copy until then.
 	DeleteLast bool
+	// Withhold has a parent that has lost data refuse the range until its child has answered.
+	Withhold bool
+	// DropOlder has a child that is not filled give up its copy before that counts as an answer.
+	DropOlder bool
 }
 
 // Current are the rules that the code follows.
-var Current = Rules{true, true, true, true, true, true, true, true, true, true, true}
+var Current = Rules{true, true, true, true, true, true, true, true, true, true, true, true, true}
 
 // A Budget bounds a run.
 type Budget struct {
@@ -47,6 +52,8 @@ type Budget struct {
 	Takeovers, Losses, OldDisks uint8
 	// Gaps take the parent's log from a mover. Outages hide all of the child's disks for a while.
 	Gaps, Outages uint8
+	// Rollbacks are orders that give up final entries of the parent, and Wipes give up all that the child has.
+	Rollbacks, Wipes uint8
 }
 
 // The claims.
@@ -100,6 +107,7 @@ const (
 	clearing
 	following
 	filled
+	linked
 	open
 )
 
@@ -108,6 +116,8 @@ type record struct {
 	serial uint8
 	stage  stage
 	cursor cursor
+	// rollback is the parent's last before the copy began.
+	rollback uint8
 }
 
 // A proposal is a step on its way to the child.
@@ -149,6 +159,8 @@ type state struct {
 	movers         [2]mover
 	replica        replica
 	left           Budget
+	// rollback counts the parent's, and passed is the last that the child has answered for. They took givenUp writes.
+	rollback, passed, givenUp uint8
 }
 
 func (s state) String() string {
@@ -164,6 +176,17 @@ func (s *state) count(kind entry, upTo cursor) uint8 {
 // home returns the partition's lane as of a cursor.
 func (s *state) home(at cursor) uint8 { return s.count(handoff, at) }
 
+func (r Rules) withholds(s *state) bool { return r.Withhold && s.passed < s.rollback }
+
+// owed returns how many writes the child must have. A copy that was filled before a rollback keeps what that took.
+func (s *state) owed() uint8 {
+	writes := s.count(write, s.final()) + s.child.writes
+	if s.child.rollback < s.rollback {
+		writes += s.givenUp
+	}
+	return writes
+}
+
 func (r Rules) serves(c *child) bool {
 	return c.begun && !c.hidden && (c.stage == open || !r.OpenFirst)
 }
@@ -175,11 +198,11 @@ func Spec(rules Rules, budget Budget) model.Spec[state] {
 		Next:    func(s state, steps *model.Steps[state]) { step{rules, s, steps}.all() },
 		Invariants: []model.Predicate[state]{
 			{Name: NoLoss, Holds: func(s *state) bool {
-				return !rules.serves(&s.child) || s.child.data == after(s.count(write, s.final())+s.child.writes)
+				return !rules.serves(&s.child) || s.child.data == after(s.owed())
 			}},
 			{Name: NoStale, Holds: func(s *state) bool {
 				r := &s.replica
-				return s.child.writes == 0 || !r.fresh[s.home(r.applied)] || s.count(closing, r.applied) > 0
+				return s.child.writes == 0 || !r.fresh[s.home(r.applied)] || s.count(closing, r.applied) > 0 || rules.withholds(s)
 			}},
 			{Name: InOrder, Holds: func(s *state) bool { return !s.replica.written || s.replica.copied }},
 		},
@@ -197,6 +220,8 @@ func Spec(rules Rules, budget Budget) model.Spec[state] {
 			}},
 			{Name: "the copy starts again after a close", Holds: func(s *state) bool { return s.lanes[0].closed && s.child.stage == clearing }},
 			{Name: "two movers have steps under way", Holds: func(s *state) bool { return s.movers[0].proposal.sent && s.movers[1].proposal.sent }},
+			{Name: "a child outlives its parent's history", Holds: func(s *state) bool { return s.deleted && s.child.rollback < s.rollback && s.givenUp > 0 }},
+			{Name: "a parent serves again after a rollback", Holds: func(s *state) bool { return s.passed > 0 && s.lanes[0].entries[s.lanes[0].final] == write }},
 			{Name: "both shards have taken writes", Holds: func(s *state) bool { return s.child.writes > 0 && s.count(write, s.final()) > 0 }},
 		},
 	}

@@ -30,6 +30,7 @@ func (x step) all() {
 	}
 	x.useChild()
 	x.fail()
+	x.giveUp()
 }
 
 func (l *log) add(e entry) { l.entries[l.head], l.head = e, l.head+1 }
@@ -37,7 +38,7 @@ func (l *log) add(e entry) { l.entries[l.head], l.head = e, l.head+1 }
 func (x step) lane(id uint8) {
 	f := &x.from
 	l := &f.lanes[id]
-	owns := !l.closed && f.home(f.final()) == id && l.count(handoff, l.head) == 0
+	owns := !l.closed && !x.withholds(f) && f.home(f.final()) == id && l.count(handoff, l.head) == 0
 	x.offer(owns && f.left.Writes > 0, func(s *state) { s.left.Writes--; s.lanes[id].add(write) }, "lane %d takes a write", id)
 	x.offer(owns && id == 0 && f.left.Handoffs > 0, func(s *state) { s.left.Handoffs--; s.lanes[id].add(handoff) }, "the partition is handed off")
 	x.offer(l.final < l.head, func(s *state) { s.lanes[id].final++ }, "lane %d's next entry is final", id)
@@ -48,6 +49,9 @@ func (x step) lane(id uint8) {
 
 func (x step) useChild() {
 	f := &x.from
+	x.offer((!f.noted || !x.StartOnce) && (!f.child.begun || f.child.hidden), func(s *state) {
+		s.child = child{begun: true, writes: s.child.writes}
+	}, "a leader of the parent, in any region, starts the child empty")
 	x.offer(x.serves(&f.child) && f.left.Writes > 0, func(s *state) {
 		s.left.Writes--
 		s.child.writes++
@@ -76,21 +80,25 @@ func (x step) move(i int) {
 	if !m.runs || m.proposal.sent {
 		return
 	}
-	x.offer((!f.noted || !x.StartOnce) && !m.knows && (!f.child.begun || f.child.hidden), func(s *state) {
-		s.child = child{begun: true, writes: s.child.writes}
-	}, "mover %d starts the child empty", i)
 	x.offer(f.child.begun, func(s *state) { s.noted = true }, "mover %d notes that the child has begun", i)
 	x.offer(f.noted && !m.knows && !f.child.hidden, func(s *state) { s.movers[i].knows, s.movers[i].record = true, s.child.record }, "mover %d reads the child", i)
-	if m.knows {
+	switch r := m.record; {
+	case !m.knows:
+	case r.stage < filled && r.rollback < f.rollback && x.DropOlder:
+		x.propose(i, true, proposal{record: record{stage: clearing, rollback: f.rollback}}, "gives up a copy from before the rollback")
+	case r.stage < filled && f.passed < f.rollback:
+		x.offer(true, func(s *state) { s.passed = s.rollback }, "mover %d lets the parent serve the range again", i)
+	default:
 		x.fill(i)
 		x.switchOver(i)
 	}
 }
 
 func (x step) propose(i int, allowed bool, p proposal, what string) {
-	p.serial, p.sent = x.from.movers[i].record.serial+1, true
+	r := x.from.movers[i].record
+	p.serial, p.rollback, p.sent = r.serial+1, max(p.rollback, r.rollback), true
 	x.offer(allowed, func(s *state) {
-		if s.movers[i].proposal = p; p.stage == clearing && s.movers[i].record.stage == following {
+		if s.movers[i].proposal = p; p.stage == clearing && r.stage == following && p.rollback == r.rollback {
 			s.left.Gaps--
 		}
 	}, "mover %d %s", i, what)
@@ -111,7 +119,7 @@ func (x step) fill(i int) {
 		next := proposal{record: record{stage: following, cursor: f.final()}, writes: f.count(write, f.final()) - f.count(write, r.cursor)}
 		x.propose(i, r.cursor != f.final(), next, "sends entries")
 		x.propose(i, f.left.Gaps > 0, proposal{record: record{stage: clearing}}, "meets a gap")
-	case filled, open:
+	case filled, linked, open:
 	}
 }
 
@@ -121,7 +129,7 @@ func (x step) switchOver(i int) {
 	r := m.record
 	for id := range f.lanes {
 		l := &f.lanes[id]
-		x.offer(r.stage == following && l.count(closing, l.head) == 0, func(s *state) {
+		x.offer(r.stage >= following && l.count(closing, l.head) == 0, func(s *state) {
 			s.lanes[id].add(closing)
 			s.lanes[id].closed = true
 		}, "mover %d closes lane %d", i, id)
@@ -135,8 +143,9 @@ func (x step) switchOver(i int) {
 		}
 	}, "mover %d waits out the staleness bound", i)
 	x.offer(r.stage == filled && !f.child.hidden, func(s *state) { s.child.linked = true }, "mover %d links the child's lanes", i)
-	x.propose(i, r.stage == filled && (m.waited || !x.WaitOut) && (f.child.linked || !x.Link), proposal{record: record{stage: open}}, "opens the child")
-	x.offer(r.stage == open || closed && !x.DeleteLast, func(s *state) { s.deleted = true }, "mover %d deletes the parent's copy", i)
+	x.propose(i, r.stage == filled && (f.child.linked || !x.Link), proposal{record: record{stage: linked}}, "stores that they are linked")
+	x.propose(i, r.stage == linked && (m.waited || !x.WaitOut), proposal{record: record{stage: open}}, "opens the child")
+	x.offer(closed && (r.stage == open || !x.DeleteLast), func(s *state) { s.deleted = true }, "mover %d deletes the parent's copy", i)
 }
 
 func (x step) arrive(s *state, m *mover) {
@@ -194,4 +203,24 @@ func (x step) fail() {
 	}
 	x.offer(f.left.Outages > 0 && f.child.begun, func(s *state) { s.left.Outages--; s.child.hidden = true }, "the child's disks go missing")
 	x.offer(true, func(s *state) { s.child.hidden = false }, "the child's disks return")
+}
+
+// giveUp lists an operator's orders. A step that is on its way to the child outlasts them.
+func (x step) giveUp() {
+	f := &x.from
+	for kept := range f.lanes[0].final + 1 {
+		x.offer(f.left.Rollbacks > 0, func(s *state) {
+			s.left.Rollbacks--
+			s.rollback++
+			s.lanes[0].final, s.lanes[1] = kept, log{}
+			s.givenUp = f.count(write, f.final()) - s.count(write, s.final())
+			s.noted, s.deleted, s.replica = s.noted && kept > 0, false, replica{}
+			x.replaceOwner(s, 0, false)
+		}, "the parent is rolled back to entry %d", kept)
+	}
+	// Once a mover has seen the child open, it may delete the only other copy.
+	x.offer(f.left.Wipes > 0 && f.child.begun && f.movers[0].record.stage < open && !f.deleted, func(s *state) {
+		s.left.Wipes--
+		s.child, s.replica.copied, s.replica.written = child{begun: true}, false, false
+	}, "the child is given up, and started empty")
 }
