@@ -26,7 +26,8 @@ A TARGET is a node's name, a region, or region/index, counted from 0:
   start TARGET...     launch again, without waiting for readiness
   reboot TARGET...    power off, and start
   pause TARGET...     freeze with SIGSTOP
-  resume TARGET...    thaw
+  stall TARGET... S   freeze for moments, that add up to the share S of the time, such as 0.05
+  resume TARGET...    thaw, and end any stalls
   spawn REGION...     start a new node in each, on standby for "homestead nodes add"
 
 A and B are regions, and "A B" may be written A:B:

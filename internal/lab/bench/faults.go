@@ -31,6 +31,24 @@ var faultVerbs = map[workload.Action]string{
 	workload.CutRegion: "cut", workload.CutLink: "cut", workload.CapLink: "cap",
 }
 
+// amidStalls does a job while the nodes stall as the workload says. That excuses nothing.
+func (r *run) amidStalls(job func() error) (err error) {
+	for i, share := range r.Workload.StallShares {
+		if share == 0 || !r.injects() {
+			continue
+		}
+		var nodes []string
+		for _, region := range r.Workload.Regions {
+			nodes = append(nodes, fmt.Sprintf("%s/%d", region, i))
+		}
+		if err := r.Injector.Fault("stall", append(nodes, fmt.Sprint(share))...); err != nil {
+			return fmt.Errorf("stall_shares[%d]: %w", i, err)
+		}
+		defer func() { err = errors.Join(err, r.Injector.Fault(dev.Undo["stall"], nodes...)) }()
+	}
+	return job()
+}
+
 // conduct takes one fault from its start until the cluster is whole again.
 // Generators that do not lead only follow along.
 func (r *run) conduct(ctx context.Context, index int) (err error) {

@@ -188,6 +188,7 @@ func (c *Cluster) Stop() error {
 	}
 
 	nodes := c.allNodes()
+	c.endStalls(nodes)
 	c.signal(nodes, syscall.SIGTERM)
 	c.signal(nodes, syscall.SIGCONT)
 	if c.await(nodes, Stopped, stopTimeout) != nil {

@@ -142,6 +142,31 @@ func TestNodeFaultsAreInForceOnReturn(t *testing.T) {
 	}
 }
 
+func TestAStalledNodeCountsAsRunningUntilItIsPaused(t *testing.T) {
+	dir := t.TempDir()
+	start(t, Options{Dir: dir})
+	node := published(dir).Nodes[4]
+	stopped := func() bool {
+		return strings.Contains(string(must(os.ReadFile(fmt.Sprintf("/proc/%d/status", node.PID)))), "State:\tT")
+	}
+	for _, words := range [][]string{{}, {node.Name}, {"0.5"}, {node.Name, "0"}, {node.Name, "1"}, {node.Name, "NaN"}} {
+		wantError(t, Fault(dir, "stall", words...), "stall needs")
+	}
+	check(t, Fault(dir, "stall", node.Name, node.Region, "0.5"))
+	for range 3 {
+		await(t, "a stall", stopped)
+		if state := published(dir).Nodes[4].State; state != Running {
+			t.Fatalf("it is %s", state)
+		}
+		await(t, "its end", func() bool { return !stopped() })
+	}
+	check(t, Fault(dir, "pause", node.Name))
+	wantError(t, Fault(dir, "stall", node.Name, "0.5"), "is paused")
+	if !stopped() {
+		t.Error("a stall ended its pause")
+	}
+}
+
 func TestOnlyALossOfPowerDropsMarks(t *testing.T) {
 	if runtime.GOOS != "linux" {
 		t.Skip("marks last only on Linux")

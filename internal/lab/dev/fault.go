@@ -13,11 +13,11 @@ import (
 )
 
 // Verbs lists the faults. docs/dev.md describes them.
-var Verbs = []string{"kill", "power-off", "wipe", "start", "reboot", "pause", "resume", "cut", "cut-from", "cut-to", "cap", "heal", "spawn"}
+var Verbs = []string{"kill", "power-off", "wipe", "start", "reboot", "pause", "stall", "resume", "cut", "cut-from", "cut-to", "cap", "heal", "spawn"}
 
 // Undo maps each fault that lasts to the verb that ends it.
 var Undo = map[string]string{
-	"kill": "start", "power-off": "start", "wipe": "start", "pause": "resume",
+	"kill": "start", "power-off": "start", "wipe": "start", "pause": "resume", "stall": "resume",
 	"cut": "heal", "cut-from": "heal", "cut-to": "heal", "cap": "heal",
 }
 
@@ -39,6 +39,13 @@ func (c *Cluster) Fault(verb string, targets ...string) error {
 		"kill": c.kill, "power-off": c.powerOff, "wipe": c.wipe, "start": c.launch, "reboot": c.reboot,
 		"pause": c.pause, "resume": c.resume,
 	}[verb]
+	if verb == "stall" {
+		named, share, err := parseShare(targets)
+		if err != nil {
+			return err
+		}
+		targets, act = named, func(nodes []int) error { return c.stall(nodes, share) }
+	}
 	if act == nil {
 		return c.faultLinks(verb, targets)
 	}

@@ -26,7 +26,8 @@ const minThreads = 3
 // manifest.
 type process struct {
 	*os.Process
-	doomed bool // we asked it to end
+	doomed    bool   // we asked it to end
+	endStalls func() // set while it is being stalled
 }
 
 func (c *Cluster) allNodes() []int {
@@ -81,6 +82,8 @@ func (c *Cluster) supervise(i int, n ManifestNode, started chan<- error) {
 		_, err := syscall.Wait4(p.Pid, &status, syscall.WUNTRACED|syscall.WCONTINUED, nil)
 		switch {
 		case errors.Is(err, syscall.EINTR):
+			continue
+		case err == nil && (status.Stopped() || status.Continued()) && c.stalls(p):
 			continue
 		case err == nil && status.Stopped():
 			state = Paused
@@ -175,6 +178,7 @@ func (c *Cluster) await(nodes []int, state State, timeout time.Duration) error {
 }
 
 func (c *Cluster) drive(nodes []int, signal syscall.Signal, state State) error {
+	c.endStalls(nodes)
 	c.signal(nodes, signal)
 	return c.await(nodes, state, signalTimeout)
 }

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/lab/stalls"
 )
 
 // Limits on a workload's sizes.
@@ -159,6 +160,9 @@ func (w *Workload) validatePhases(p *problems) {
 }
 
 func (w *Workload) validateFaults(p *problems) {
+	for i, share := range w.StallShares {
+		p.between(fmt.Sprintf("stall_shares[%d]", i), share, 0, stalls.MostShare)
+	}
 	for i, f := range w.Faults {
 		field := fmt.Sprintf("faults[%d]", i)
 		_, err := w.TargetOf(f)

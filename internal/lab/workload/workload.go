@@ -55,7 +55,9 @@ type Workload struct {
 
 	Phases []Phase `json:"phases"`
 	Faults []Fault `json:"faults"`
-	Pass   Pass    `json:"pass"`
+	// StallShares are the shares of the time for which the first nodes of each region stand still, all through a run.
+	StallShares []float64 `json:"stall_shares,omitempty"`
+	Pass        Pass      `json:"pass"`
 }
 
 // Hardware makes one host as slow as separate machines are.
