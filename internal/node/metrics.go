@@ -97,6 +97,7 @@ func (m metrics) collectClients(s scrape) {
 	}
 	s.gauge("strain", "How short of processors the process is, from 0 to 1.", float64(m.host.Strain())/float64(call.MaxStrain))
 	s.gauge("processor_withheld", "The share of the processor time it asked for that went to other processes or machines.", m.Supply().Withheld)
+	s.gauge("stalled", "The share of the last second in which a call would have found the process standing still for over 2 ms.", m.Supply().Stalled)
 	s.gauge("busiest_reactor", "The share of the time that its busiest reactor was at work.", m.Supply().Busiest)
 	s.gauge("call_room_bytes", "Memory that calls under way may take.", float64(m.budget.CallRoom()))
 

@@ -27,6 +27,9 @@ func (s *supply) Supply() health.Supply {
 func (n *node) watchSupply(ctx context.Context) {
 	fs, _ := procfs.NewDefaultFS() // without it, nothing counts as withheld
 	last, at := contention.Read(fs, os.Getpid()), time.Now()
+	var stalls stallGauge
+	go stalls.watch(ctx)
+	used := processorTime()
 	for ticks := time.Tick(time.Second); ; {
 		select {
 		case <-ctx.Done():
@@ -34,8 +37,11 @@ func (n *node) watchSupply(ctx context.Context) {
 		case <-ticks:
 		}
 		reading, now := contention.Read(fs, os.Getpid()), time.Now()
+		usedBefore := used
+		used = processorTime()
 		n.latest.Store(&health.Supply{
 			Withheld: reading.WithheldSince(last), Taken: reading.TakenSince(last),
+			Stalled: stalls.take(now.Sub(at), used-usedBefore),
 			Busiest: float64(n.reactors.busiest.Swap(0)) / float64(now.Sub(at)),
 		})
 		last, at = reading, now

@@ -13,7 +13,10 @@ func TestNoRuleUndoesAnother(t *testing.T) {
 	for surplus := -2; surplus <= 4; surplus++ {
 		for usage := Percent(0); usage <= 100; usage += 5 {
 			for _, withheld := range []Percent{0, 15, 30, 75} {
-				loads = append(loads, Load{Surplus: surplus, Processors: Processors{Usage: usage, Withheld: withheld, PeakWithheld: withheld}})
+				for _, stalled := range []Percent{1, 5, 15} {
+					p := Processors{Usage: usage, Withheld: withheld, PeakWithheld: withheld, Stalled: stalled, PeakStalled: stalled}
+					loads = append(loads, Load{Surplus: surplus, Processors: p})
+				}
 			}
 		}
 	}
@@ -22,12 +25,12 @@ func TestNoRuleUndoesAnother(t *testing.T) {
 		for _, to := range loads {
 			for share := Percent(0); share <= from.Usage; share += 5 {
 				m := Move{From: from, To: to, Share: share}
-				for cost := Percent(0); cost <= share && (m.Spreads() || m.Relieves() || m.Escapes()); cost += 5 {
+				for cost := Percent(0); cost <= share && (m.Spreads() || m.Relieves() || m.Escapes() || m.Quiets()); cost += 5 {
 					moves++
 					back := Move{From: to, To: from, Share: cost}
 					back.From.Surplus, back.From.Usage = to.Surplus+1, to.Usage+cost
 					back.To.Surplus, back.To.Usage = from.Surplus-1, from.Usage-cost
-					if back.Spreads() || back.Relieves() || back.Escapes() || back.Restores() {
+					if back.Spreads() || back.Relieves() || back.Escapes() || back.Quiets() || back.Restores() {
 						t.Fatalf("%+v is undone by %+v", m, back)
 					}
 				}
@@ -63,9 +66,10 @@ func TestALedgerSharesUsageByCalls(t *testing.T) {
 }
 
 func TestALackOfLeadsSurvivesTheWire(t *testing.T) {
-	sent, got := Load{Surplus: -3, Processors: Processors{140.25, 90, 30, 40, true}, Changing: true}, Load{}
-	if err := wire.Decode(wire.Append(nil, &sent), &got); err != nil || got != sent {
-		t.Errorf("got %+v, %v", got, err)
+	sent, got := Load{-3, Processors{140.25, 90, 30, 40, 5, 7.5, true, 12.5, false}, true, true, true}, Load{}
+	c := wire.Newest.Decoder(wire.Newest.Append(nil, &sent))
+	if got.Code(&c); got != sent {
+		t.Errorf("got %+v", got)
 	}
 }
 
@@ -83,16 +87,16 @@ func TestASaturatedNodeIsHotAtAnyUsage(t *testing.T) {
 		"to a crowded machine":     {Processors{Usage: thread / 2, Taken: 90}, thread / 4, false},
 		"a load that would follow": {Processors{}, thread, false},
 	} {
-		m := Move{From: Load{Processors: Processors{Usage: thread, Saturated: true}}, To: Load{Processors: c.to}, Share: c.share}
+		m := Move{From: Load{Processors: Processors{Usage: thread, Saturated: true, Trouble: lastingTrouble}}, To: Load{Processors: c.to}, Share: c.share}
 		if m.Relieves() != c.relieves {
 			t.Errorf("%s: it moves is %v", name, !c.relieves)
 		}
 	}
 }
 
-// Each of the giver's four leads takes a tenth of a machine. A taker gets three at most, as each node is planned to have.
+// Each of the giver's four leads takes a tenth of a machine. A taker gets two at most, as each node is planned to have three.
 func TestOnlyAsManyLeadsEscapeAsThereIsRoomFor(t *testing.T) {
-	for taken, want := range map[Percent]int{10: 3, 62: 1, 72: 0} {
+	for taken, want := range map[Percent]int{10: 2, 62: 1, 72: 0} {
 		m := Move{From: Load{Processors: Processors{Usage: 40, Withheld: 40}}, To: Load{Processors: Processors{Usage: 40, Taken: taken}}, Share: 10, Planned: 3}
 		cold := m
 		if cold.To.Changing = true; cold.Escapes() {
@@ -114,5 +118,41 @@ func TestNoLeadSpreadsToAMachineThatIsAsCrowded(t *testing.T) {
 		if m.Spreads() != want {
 			t.Errorf("with %v%% taken, it spreads is %v", taken, !want)
 		}
+	}
+}
+
+func TestNoLeadGoesToANodeThatIsInTroubleAsOften(t *testing.T) {
+	for trouble, want := range map[Percent]bool{0: true, 20: true, 40: false} {
+		m := Move{From: Load{Processors: Processors{Usage: 50, Saturated: true, Trouble: 50}}, To: Load{Processors: Processors{Usage: 30, Trouble: trouble}}, Share: 10}
+		if m.Relieves() != want {
+			t.Errorf("to one in trouble for %v%% of the time, it moves is %v", trouble, !want)
+		}
+	}
+}
+
+func TestASaturatedHolderDoesNotWaitForThePlannedNodeToRest(t *testing.T) {
+	for name, c := range map[string]struct {
+		holder, planned Processors
+		restores        bool
+	}{
+		"the holder has room":             {Processors{Usage: 40}, Processors{Usage: 30}, false},
+		"it has none":                     {Processors{Usage: 50, Saturated: true, Trouble: 5}, Processors{Usage: 30, Trouble: 10}, true},
+		"neither has":                     {Processors{Usage: 50, Saturated: true, Trouble: 5}, Processors{Usage: 30, Saturated: true}, false},
+		"the planned one fared far worse": {Processors{Usage: 50, Saturated: true, Trouble: 5}, Processors{Usage: 30, Trouble: 60}, false},
+	} {
+		m := Move{From: Load{Surplus: 1, Processors: c.holder}, To: Load{Surplus: -1, Processors: c.planned, Resting: true}, Share: 10}
+		if m.Restores() != c.restores {
+			t.Errorf("%s: it goes back is %v", name, !c.restores)
+		}
+	}
+}
+
+func TestAStoppedNodesLeadsFillAMemberNoFurtherThanItHasRoom(t *testing.T) {
+	m := Move{To: Load{Processors: Processors{Taken: 60}}, Share: 10}
+	for m.To.Surplus < 4 && m.Shelters() {
+		m.To.Surplus, m.To.Changing = m.To.Surplus+1, true
+	}
+	if m.To.Surplus != 2 {
+		t.Errorf("it took %d", m.To.Surplus)
 	}
 }

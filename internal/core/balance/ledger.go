@@ -24,17 +24,21 @@ const WriteCost = 10
 
 // A Ledger sums the accounts of a node's replicas, which may run side by side. The zero value is ready.
 type Ledger struct {
-	planned, returning atomic.Int64
+	planned, borrowed  atomic.Int64
 	surplus, rate      atomic.Int64
 	changedAt, movedAt atomic.Int64
+	flights            atomic.Int64
 }
+
+// Flights counts the leads that have left the node because it was starved.
+func (l *Ledger) Flights() int64 { return l.flights.Load() }
 
 // An Account is one replica's part of a Ledger.
 type Account struct {
 	ledger         *Ledger
 	calls          atomic.Int64
 	leads, planned bool
-	returning      bool
+	borrowed       bool
 	surplus, rate  int64
 	countedFrom    time.Duration
 }
@@ -72,8 +76,11 @@ func (a *Account) Note(leads, planned bool, now time.Duration) {
 	}
 }
 
-// NoteReturning says whether the replica has a lead that only awaits its turn to go back.
-func (a *Account) NoteReturning(returning bool) { count(&a.ledger.returning, &a.returning, returning) }
+// NoteBorrowed says whether the replica has one of the leads that Move.Borrowed counts.
+func (a *Account) NoteBorrowed(borrowed bool) { count(&a.ledger.borrowed, &a.borrowed, borrowed) }
+
+// NoteFlight counts one of the ledger's Flights.
+func (a *Account) NoteFlight() { a.ledger.flights.Add(1) }
 
 // count sets one of the flags that a total counts.
 func count(total *atomic.Int64, flag *bool, value bool) {
@@ -96,7 +103,7 @@ func (a *Account) MoveTo(to Load, own Processors, now time.Duration) Move {
 	share := own.Usage * Percent(a.rate) / Percent(max(a.ledger.rate.Load(), 1))
 	return Move{
 		From: a.Load(own, now), To: to, Share: share,
-		Planned: int(a.ledger.planned.Load()), Returning: int(a.ledger.returning.Load()),
+		Planned: int(a.ledger.planned.Load()), Borrowed: int(a.ledger.borrowed.Load()),
 	}
 }
 

@@ -8,14 +8,39 @@ import (
 	"github.com/homestead-db/homestead/internal/base/timing"
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/base/wire"
+	"github.com/homestead-db/homestead/internal/core/balance"
 	"github.com/homestead-db/homestead/internal/core/health"
 )
+
+// moveTo describes a handover to a member. Starvation that came with the lead will not pass, as under a quota.
+func (g *Group) moveTo(p *peer, own health.Fitness, now time.Duration) balance.Move {
+	own.Processors.Passing = own.Processors.Passing && now-g.leader.since > health.ProvingTime/2
+	return g.account.MoveTo(p.load, own.Processors, now)
+}
+
+// makeRoom hands the lead to the member that roomier has chosen, and keeps it from coming straight back.
+func (g *Group) makeRoom(p *peer, own health.Fitness, now time.Duration) {
+	move, led := g.moveTo(p, own, now), now-g.leader.since
+	from, to := move.From, move.To
+	g.logger.Info("another member has more room for the lead", "usage_percent", int(from.Usage), "its_usage_percent", int(to.Usage),
+		"withheld_percent", int(from.Withheld), "saturated", from.Saturated, "trouble_percent", int(from.Trouble), "its_trouble_percent", int(to.Trouble),
+		"stalled_percent", int(from.Stalled), "its_stalled_percent", int(to.PeakStalled))
+	switch {
+	case move.Spreads():
+	case from.Withheld >= balance.Starved: // which shows without the lead too
+		g.respite.Begin(now, led, 0)
+		g.account.NoteFlight()
+	default:
+		g.respite.BeginLong(now, led)
+	}
+	g.handOver(p.id, now)
+}
 
 // roomier returns the least loaded member that package balance would move the lead to, if any.
 func (g *Group) roomier(own health.Fitness, successors []*peer, now time.Duration) (best *peer) {
 	for _, p := range successors {
-		move := g.account.MoveTo(p.load, own.Processors, now)
-		helps := move.Spreads() || (move.Relieves() || move.Escapes()) && p.settledFor(timing.Steady, now)
+		move := g.moveTo(p, own, now)
+		helps := move.Spreads() || (move.Relieves() || move.Escapes() || move.Quiets()) && p.settledFor(timing.Steady, now)
 		if !helps || p.reluctant || p.fitness.Busy || p.fitness.Reachable < own.Reached || !g.asSound(p, own) || !slices.Contains(g.wanted(), p.id) || g.spares(p.id) {
 			continue
 		}
@@ -139,14 +164,17 @@ func (g *Group) readClock(s Succession) bool {
 func (g *Group) noteLead(now time.Duration) {
 	leads, planned := g.leader != nil && !g.leader.resigned, g.Preferred() == g.self
 	g.account.Note(leads, planned, now)
-	g.account.NoteReturning(leads && !planned && g.awaitsTurn(g.leader.peer(g.Preferred()), now))
+	g.account.NoteBorrowed(leads && !planned && g.borrowed(g.leader.peer(g.Preferred()), now))
 }
 
-// awaitsTurn reports that the planned member seems well, and has only yet to keep up for long enough to get the lead back.
-func (g *Group) awaitsTurn(p *peer, now time.Duration) bool {
-	if !p.settledFor(0, now) || p.settledFor(timing.InTurn(int(g.log.shard))+timing.Steady, now) {
+// borrowed reports that the planned member is up, and lacks the lead only for now: it is starved or noisy, or it
+// seems well and has only yet to keep up for long enough.
+func (g *Group) borrowed(p *peer, now time.Duration) bool {
+	if !p.settledFor(0, now) {
 		return false
 	}
 	own := g.env.Fitness()
-	return !p.reluctant && g.asSound(p, own) && g.account.MoveTo(p.load, own.Processors, now).Restores()
+	move := g.moveTo(p, own, now)
+	return !move.Fed() || move.To.Resting ||
+		!p.settledFor(timing.InTurn(int(g.log.shard))+timing.Steady, now) && !p.reluctant && g.asSound(p, own) && move.Restores()
 }

@@ -16,11 +16,14 @@ const (
 	// every call. A node that is stopped for a third of every 100 ms has that on average.
 	clearStarvation = 5 * time.Millisecond
 	// A rest doubles each time, up to longestRest, for a node may be ill only while it leads.
-	// It starts from timing.Steady again once the node has been well for that long.
+	// It starts from timing.Steady again once the member has led for ProvingTime.
 	longestRest = 5 * time.Minute
-	// longRest outlasts most spells in which a host is crowded.
+	// longRest spaces the tries of a lead that did not fit. It comes back sooner if its holder runs short.
 	longRest = 8 * timing.Steady
 )
+
+// ProvingTime is how long a member leads before its trouble is no longer put down to that lead.
+const ProvingTime = 4 * timing.Steady
 
 // LoadsSince is the first format in which members say how loaded and how starved they are.
 const LoadsSince wire.Version = 6
@@ -43,8 +46,9 @@ type Fitness struct {
 	Busy bool
 	// Strained says that its turns have been late one after another. It is not sent.
 	Strained bool
-	// Bidding says that it leads, and has sealed a lane that it has yet to take. It is not sent.
-	Bidding bool
+	// Bidding says that it leads, and has sealed a lane that it has yet to take. ExpectsBid says that
+	// another cell may soon need its promise. Neither is sent.
+	Bidding, ExpectsBid bool
 	// Bypassed says that it leads, and that some cell which is up has no direct link to it. Unreached
 	// says that there is no way through a third cell either. Neither is sent.
 	Bypassed, Unreached bool
@@ -83,18 +87,18 @@ type Rest struct {
 	delay       time.Duration // as it gave up
 }
 
-// Begin starts one, given the delay with which the member led.
-func (r *Rest) Begin(now, delay time.Duration) {
-	if now-r.until > longestRest {
+// Begin starts one, given for how long the member led, and with what delay.
+func (r *Rest) Begin(now, led, delay time.Duration) {
+	if led > ProvingTime {
 		r.span = 0
 	}
 	r.span = min(max(2*r.span, timing.Steady), longestRest)
 	r.until, r.delay = now+r.span, delay
 }
 
-// BeginLong starts one for a member that was well, and only had too little room.
-func (r *Rest) BeginLong(now time.Duration) {
-	r.Begin(now, 0)
+// BeginLong starts one for a member that was well, and only had too much load.
+func (r *Rest) BeginLong(now, led time.Duration) {
+	r.Begin(now, led, 0)
 	r.span = max(r.span, longRest)
 	r.until = now + r.span
 }

@@ -49,7 +49,7 @@ func (m *Monitor) Tick(now time.Duration) {
 	m.delays.store = m.env.StoreLatency()
 	m.delays.use(m.env.ProcessorTime())
 	if m.delays.tick(now) {
-		m.supplies.note(m.env.Supply(), m.delays.processors(), m.env.Processors())
+		m.supplies.note(m.env.Supply(), m.delays.processors(), m.env.Processors(), m.delays.starved[0] > clearStarvation)
 	}
 	m.scout.tick(now)
 }

@@ -28,6 +28,7 @@ func (e healthEnv) ProcessorTime() time.Duration { return e.env.ProcessorTime() 
 func (e healthEnv) Supply() health.Supply {
 	s := e.env.Supply()
 	s.Strained = s.Strained || e.Strain() > call.MaxStrain/2
+	s.Flights = e.leads.Flights()
 	return s
 }
 

@@ -54,6 +54,15 @@ func (e *Replicator) Bidding() bool {
 	})
 }
 
+// ExpectsBid reports that a lane's owner has just fallen silent, or that a bidder awaits this cell's promise. A
+// new leader would assume that it had just granted a lease, and so hold the takeover up for all of that.
+func (e *Replicator) ExpectsBid(now time.Duration) bool {
+	return slices.ContainsFunc(e.lanes, func(t *track) bool {
+		owner := e.peer(t.log.Promised.Owner())
+		return t.owed != nil || owner != nil && now-owner.heardAt > beaconInterval*3/2 && now-owner.heardAt < 2*leaseTime
+	})
+}
+
 type owedPromise struct {
 	to      topology.Region
 	prepare Prepare

@@ -142,11 +142,16 @@ func (w *world) shut(f history.Fault, processes []*process, gateOf func(*life) *
 	}
 	return w.record(f, func() {
 		for _, l := range lives {
-			for _, action := range gateOf(l).open() {
-				l.do(action)
-			}
+			l.reopen(gateOf(l))
 		}
 	})
+}
+
+// reopen undoes one shutting of a gate.
+func (l *life) reopen(g *gate) {
+	for _, action := range g.open() {
+		l.do(action)
+	}
 }
 
 // A direction says which way a cut stops frames, as seen from its first side.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/homestead-db/homestead/internal/base/partition"
+	"github.com/homestead-db/homestead/internal/base/timing"
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/health"
 	"github.com/homestead-db/homestead/internal/lab/history"
@@ -217,4 +218,41 @@ func TestNoLeadMovesAsARegionReturnsNodeByNode(t *testing.T) {
 		w.await(recoveryTime, w.unsettled)
 		w.expect(w.coverage[foundIll] == 0, "a leader was found ill %d times", w.coverage[foundIll])
 	})
+}
+
+// A takeover needs the promise of every live cell, and a new leader gives none for a whole lease.
+func TestNoLeadGoesBackAmidATakeover(t *testing.T) {
+	t.Parallel()
+	play(t, func(w *world) {
+		planned, user := w.leader(usWest), w.probe(w.gateway(euWest), w.homed(euNorth, "user"), false)
+		w.handOverIn(usWest)
+		w.run(timing.InTurn(0) - 400*millisecond)
+		w.expect(w.leader(usWest) != planned, "the lead is back already")
+		died, restart := w.now, w.kill(w.nodesIn(euNorth)...)
+		w.until("a takeover", func() bool { return w.coverage[takeover] > 0 })
+		w.expect(w.now-died < 1400*millisecond, "it took %v", w.now-died)
+		w.until("the lead's return", func() bool { return len(planned.led()) > 0 })
+		w.stop(user)
+		restart()
+	})
+}
+
+// A node that is told to stop has a second to hand its leads over.
+func TestALeaderThatIsToldToStopAwaitsNoOtherRegionsTakeover(t *testing.T) {
+	t.Parallel()
+	for _, dead := range [][]topology.Region{{euNorth, euWest}, {euNorth}} {
+		play(t, func(w *world) {
+			var victims []*process
+			for _, region := range dead {
+				victims = append(victims, w.nodesIn(region)...)
+			}
+			leader, restart := w.leader(usWest), w.kill(victims...)
+			w.run(250 * millisecond)
+			told, exit := w.now, (&nemesis{world: w}).withdraw(leader)
+			w.until("a handover", func() bool { return len(leader.led()) == 0 })
+			w.expect(w.now-told < timing.Election, "with %d regions down, it took %v", len(dead), w.now-told)
+			exit()
+			restart()
+		})
+	}
 }

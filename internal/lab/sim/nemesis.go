@@ -127,6 +127,10 @@ func (n *nemesis) torment(span time.Duration, trap trap, trapping float64) (undr
 		n.storm() // for the whole run
 	}
 	clear(w.coverage) // founding a cluster is nothing rare
+	if n.taste%stallEvery == 0 {
+		w.cover("fault: stalls")
+		defer w.stallAll(w.nodes(), n.taste, 0.02, 0.2, 0.05, 0.075)()
+	}
 	gap := pick(w.random, 400*millisecond, 1500*millisecond, 3*second)
 	n.ambushes, w.overhear = pick(w.random, 0, maxAmbushes), n.ambush
 	if w.chance(0.3) {

@@ -1,0 +1,24 @@
+package node
+
+import (
+	"testing"
+	"time"
+
+	"github.com/homestead-db/homestead/internal/core/health"
+)
+
+// Wherever a stall falls among the looks, they count on average the part of it that a call would notice.
+func TestTheStallGaugeIsUnbiased(t *testing.T) {
+	const step = 10 * time.Microsecond
+	for _, interval := range []time.Duration{stallInterval, idleStallInterval} {
+		for _, stall := range []time.Duration{time.Millisecond, 5 * time.Millisecond, 43 * time.Millisecond, time.Second} {
+			var lost time.Duration
+			for due := time.Duration(0); due < interval; due += step {
+				lost += lostTime(max(stall-due, 0), interval)
+			}
+			if mean, want := lost/(interval/step), max(stall-health.StallTime, 0); (mean - want).Abs() > step {
+				t.Errorf("looking every %v, a stall of %v counts for %v", interval, stall, mean)
+			}
+		}
+	}
+}

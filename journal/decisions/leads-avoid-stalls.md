@@ -1,0 +1,26 @@
+# Leads avoid machines that stall
+
+## The problem
+
+A write meets its leader twice and a read once, and no protocol hides a leader that stands still. With each region's members stopped at random for 2, 5 and 20% of the time, the p99s of writes and reads were 107 and 20 ms, against 68 and 1. No lead moved: the rule for a throttled node asks for a mean wait of 5 ms, and such stalls give under 2. A trial that moved leads by a sleeping thread's lateness reached 84 and 8, but with one lead a node.
+
+## The gauge
+
+| Option | Verdict |
+|---|---|
+| The kernel's stolen time | It has no lengths, and misses a stopped process. On 48 machines, one that lost 40% of its time stalled for 8%. It stays, for starvation. |
+| The lateness of the host's turns, less the processor time | A busy node's other threads excuse any stall under 10 ms. |
+| A sleep of 4 ms, as in the trial | 250 wake-ups a second, on idle nodes too. |
+| **A timer every 10 ms, or every 250 on a node that uses under 5% of a core** | It samples, so one second's figure is rough. Each look that is over 2 ms late counts for its whole interval, which makes the mean right at either rate. |
+
+A process whose own threads fill the machine seems to stall too. Its leads then go only to a machine with room, which is no mistake.
+
+## The rule
+
+A leader sets the best of its last three spans of 4 s against a member's worst. It moves if that is half as much again, and 3 points more. So one long pause moves nothing, nor does chance among machines that are alike, and a noisy machine keeps its leads for about 10 s. They go back once it has been about as quiet as their holder for 12 s, and has rested for 24.
+
+All can leave at once, as stalls do not follow a lead. A taker gets at most half as many again as its plan, must stay under 75% of its machine, and must have been saturated no more often than the giver in the last minute. If a burst saturates it, the leads go straight back: stalls cost a tail, and a full node costs refusals.
+
+## In the simulation
+
+With one, four and eight leads a node, all of the noisiest member's have left within 16 s, each once, and none moves in the next 45 s. Six machines that all stall for 2, 7.5 or 20% move none in two minutes. One random run in six now has all its nodes stall.
