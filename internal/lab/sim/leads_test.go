@@ -38,8 +38,9 @@ func (w *world) leads(region topology.Region) (counts []int) {
 
 // userIn returns the name of a partition of a shard, whose first home is the region.
 func (w *world) userIn(region topology.Region, shard topology.Shard) string {
+	holders := w.cluster.MapAfter(w.splits, func(topology.Shard) bool { return true })
 	for i := 0; ; i++ {
-		if name := w.homed(region, fmt.Sprint("user", i)); w.cluster.ShardOf(partition.Slot([]byte(name))) == shard {
+		if name := w.homed(region, fmt.Sprint("user", i)); holders.ShardOf(partition.Slot([]byte(name))) == shard {
 			return name
 		}
 	}
