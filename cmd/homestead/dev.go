@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"net"
 	"slices"
@@ -43,6 +44,9 @@ same DIR, it resumes, with the flags that it had unless you give others.`,
 			} else if o.Nodes == 0 {
 				return fmt.Errorf("--nodes must be at least %s", cmd.Flag("nodes").DefValue)
 			}
+			if cmd.Flags().Changed("rtt") && o.RTT == 0 {
+				return errors.New("--rtt must be more than zero, such as 1ms")
+			}
 			if !cmd.Flags().Changed("port") && dev.CanResume(o.Dir) {
 				o.BasePort = 0
 			}
@@ -71,6 +75,7 @@ same DIR, it resumes, with the flags that it had unless you give others.`,
 	flags.IntVar(&o.Nodes, "nodes", 3, "nodes in each region")
 	bindNodeFlags(cmd, &o)
 	flags.StringVar(&workloadPath, "workload", "", "take the regions, round trips, loss and jitter from this workload `file`")
+	flags.DurationVar(&o.RTT, "rtt", 0, "the round trip between any two regions, a `duration` such as 1ms (default: 30 to 180 ms)")
 	_ = cmd.MarkFlagDirname("dir")
 	_ = cmd.MarkFlagFilename("workload", "json")
 	return cmd

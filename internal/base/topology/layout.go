@@ -14,7 +14,7 @@ type Layout struct {
 	Direct bool
 	// Drained says that this node has no replicas, and is given none. So no map names it until an operator adds it.
 	Drained bool
-	Shards []ShardLayout
+	Shards  []ShardLayout
 	// Running has the cluster port of each node that is up, whether or not it leads. One that is taken for down stays
 	// for a while, as it may only have stalled.
 	Running []Endpoint

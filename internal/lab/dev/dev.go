@@ -47,8 +47,10 @@ type Options struct {
 	HistoryBucket string
 	// Workload gives the regions and the network between them.
 	Workload *workload.Workload
-	Binary   string    // runs the nodes; this program by default
-	Log      io.Writer // told of slow starts and of nodes that exit
+	// RTT, unless zero, replaces every round trip between regions.
+	RTT    time.Duration
+	Binary string    // runs the nodes; this program by default
+	Log    io.Writer // told of slow starts and of nodes that exit
 	// Emptied names a region that is known to have lost its data, and so is declared lost as soon as it waits for that.
 	Emptied string
 }
@@ -100,6 +102,8 @@ func (o *Options) complete() (err error) {
 		return fmt.Errorf("a region has %d to %d nodes, not %d", topology.CellSize, maxNodes, o.Nodes)
 	case o.MemoryBytes != 0 && o.MemoryBytes < config.MinMemoryBytes:
 		return fmt.Errorf("a node needs at least %d MiB of memory", config.MinMemoryBytes>>20)
+	case o.RTT < 0 || o.RTT > time.Second:
+		return fmt.Errorf("a round trip must be up to 1s, not %v", o.RTT)
 	case o.BasePort < 0:
 		return fmt.Errorf("%d is not a port", o.BasePort)
 	}

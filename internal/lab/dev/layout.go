@@ -47,6 +47,13 @@ func layOut(o Options) (*Manifest, error) {
 	if w := o.Workload; w != nil {
 		m.RTTMillis, m.LossPercent, m.JitterMillis, m.Hardware = w.RTTMillis, w.LossPercent, w.JitterMillis, w.Hardware
 	}
+	if o.RTT != 0 {
+		m.RTTMillis = nil
+		for own := range m.Regions {
+			row := slices.Repeat([]float64{o.RTT.Seconds() * 1000}, len(m.Regions))
+			row[own], m.RTTMillis = 0, append(m.RTTMillis, row)
+		}
+	}
 	for i := range m.Nodes {
 		m.Nodes[i].settleIn(o.Dir)
 	}

@@ -259,6 +259,9 @@ var table = []struct {
 		{"command", -1, Connection, noKeys, nil, "[subcommand [arg ...]]", "Describes commands."},
 		{"config", -2, Connection, noKeys, nil, "GET parameter [parameter ...]", "Reports the settings that stock tools ask about."},
 		{"dbsize", 1, Connection | ReadOnly, noKeys, nil, "", "Counts the keys of the database, from any node."},
+		{"flushall", -1, Connection | Admin | Write, noKeys, nil, "[ASYNC|SYNC]", "Deletes every key, [only under `homestead dev`](dev.md#running-your-tests)."},
+		{"flushdb", -1, Connection | Admin | Write, noKeys, nil, "[ASYNC|SYNC]", "Same as FLUSHALL."},
+		{"keys", 2, Connection | Admin | ReadOnly, noKeys, nil, "pattern", "Lists the keys that match, only under `homestead dev`."},
 		{"info", -1, Connection, noKeys, nil, "[section ...]", "Describes the server."},
 		{"slowlog", -2, Connection | Admin, noKeys, nil, "GET [count] | LEN | RESET", "Lists this node's latest slow requests."},
 		{"time", 1, Connection, noKeys, nil, "", "Returns the server's clock."},
@@ -273,7 +276,7 @@ var unsupportedTable = []struct{ what, names string }{
 	{"Bitmaps and HyperLogLog", "bitcount bitfield bitfield_ro bitop bitpos getbit setbit pfadd pfcount pfdebug pfmerge pfselftest"},
 	{"Geospatial indexes", "geoadd geodist geohash geopos georadius georadius_ro georadiusbymember georadiusbymember_ro geosearch geosearchstore"},
 	{"Expiry of hash fields", "hexpire hexpireat hexpiretime hgetex hpersist hpexpire hpexpireat hpexpiretime hpttl hsetex httl"},
-	{"Whole databases", "clusterscan flushall flushdb keys move randomkey swapdb"},
+	{"Whole databases", "clusterscan move randomkey swapdb"},
 	{"Other data commands", "hgetdel lcs migrate msetex sort sort_ro"},
 	{"Running a Valkey server", "acl asking bgrewriteaof bgsave commandlog debug failover lastsave latency lolwut module monitor psync replconf replicaof role save shutdown slaveof sync"},
 }

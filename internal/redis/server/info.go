@@ -40,7 +40,7 @@ func (c *conn) info(wanted [][]byte) error {
 		{"Server", resp.Fields{
 			"redis_version", compatibleVersion, "server_name", "homestead", "homestead_version", s.options.Version,
 			"redis_mode", "cluster", "region", s.options.Cluster.Regions[s.options.Self.Region], "node", s.options.Self.Name,
-			"process_id", os.Getpid(), "tcp_port", port, "uptime_in_seconds", int(time.Since(s.started).Seconds()),
+			"arch_bits", strconv.IntSize, "process_id", os.Getpid(), "tcp_port", port, "uptime_in_seconds", int(time.Since(s.started).Seconds()),
 		}},
 		{"Clients", resp.Fields{
 			"connected_clients", stats.Connections, "maxclients", s.seats(),

@@ -100,6 +100,8 @@ type Options struct {
 	TokenKey []byte
 	// Users may connect. If it is nil, anyone may do anything.
 	Users *access.Users
+	// Dev says that it is part of "homestead dev", whose data is disposable.
+	Dev bool
 	// Audit, unless nil, is told what they do.
 	Audit *audit.Trail
 	// TLS, unless nil, is required of every connection.
