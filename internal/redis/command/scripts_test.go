@@ -158,9 +158,14 @@ func TestAPackedScriptRunsAtAHomeThatHasNeverSeenIt(t *testing.T) {
 	if err != nil || len(s.Packed) > len(source)/10 {
 		t.Fatal("it is not packed:", err)
 	}
-	for _, word := range [][]byte{s.Packed, KeyPatterns{[]byte("*")}.Bind(s.Packed), source} {
+	bound := KeyPatterns{[]byte("*")}.Of("shop").Bind(s.Packed)
+	for _, word := range [][]byte{s.Packed, bound, source} {
 		script.Compiled.Flush()
-		h.expect(&Program{Once: []byte("id"), Commands: [][][]byte{{[]byte("eval"), word, []byte("0")}}}, ":1")
+		args := [][]byte{[]byte("eval"), word, []byte("0")}
+		if !bytes.Equal(word, bound) {
+			Sign("shop", args)
+		}
+		h.expect(&Program{Once: []byte("id"), Commands: [][][]byte{args}}, ":1")
 	}
 	h.expect(&Program{Commands: [][][]byte{{[]byte("eval"), s.Packed[:len(s.Packed)-9], []byte("0")}}}, "-ERR Error compiling…")
 }
