@@ -178,6 +178,34 @@ func TestALedgerKnowsOnlyAServerThatHasAllItHasCopied(t *testing.T) {
 	}
 }
 
+func TestASuccessorHidesNoPrimaryThatCameAndWent(t *testing.T) {
+	l, err := openLedger(t.TempDir()+"/state", "job")
+	if err != nil {
+		t.Fatal(err)
+	}
+	primary := func(epoch int64) *load.Part {
+		return &load.Part{IDs: []string{"history", "process"}, SlotsID: "process", Epoch: epoch, OwnEpoch: 1}
+	}
+	successor := func(epoch, own int64) *load.Part {
+		return &load.Part{SlotsID: "another process", Predecessor: "history", Epoch: epoch, OwnEpoch: own}
+	}
+	l.noteSource([]*load.Part{primary(3)})
+	for name, c := range map[string]struct {
+		*load.Part
+		stranger bool
+	}{
+		"a primary whose replica lost an election": {primary(4), false},
+		"a promoted replica":                       {successor(4, 4), false},
+		"a restarted primary":                      {successor(3, 1), false},
+		"a replica promoted after another's epoch": {successor(5, 5), true},
+		"a primary restarted after that":           {successor(4, 1), true},
+	} {
+		if got := len(l.strangers([]*load.Part{c.Part})) > 0; got != c.stranger {
+			t.Errorf("that it distrusts %s is %v", name, got)
+		}
+	}
+}
+
 func TestARunNoticesAPrimaryThatCameAndWentBetweenItsSurveys(t *testing.T) {
 	l, err := openLedger(t.TempDir()+"/state", "job")
 	if err != nil {

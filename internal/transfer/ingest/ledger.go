@@ -316,11 +316,24 @@ func (l *ledger) hasPartition(name []byte) bool { return l.noted(partition.Hash(
 // deletionNote says that some copy has been deleted, or has expired. Its text is no partition's name, as it has a tag.
 var deletionNote = xxhash.Sum64String("{deletion}")
 
+// epochs stands among the histories for those of a source's cluster, with the latest for an offset.
+var epochs = xxhash.Sum64String("epochs")
+
+func latestEpoch(parts []*load.Part) (epoch int64) {
+	for _, part := range parts {
+		epoch = max(epoch, part.Epoch)
+	}
+	return epoch
+}
+
 // noteSource replaces what is known of it with a survey. An earlier history would lack what has been copied since.
 func (l *ledger) noteSource(parts []*load.Part) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	present := map[uint64]bool{}
+	present := map[uint64]bool{epochs: true}
+	if epoch := latestEpoch(parts); epoch != l.histories[epochs] {
+		l.record(historyRecord, epochs, claim{until: epoch})
+	}
 	for _, part := range parts {
 		for _, id := range part.IDs {
 			hash := xxhash.Sum64String(id)
@@ -360,10 +373,23 @@ func (l *ledger) strangers(parts []*load.Part) []*load.Part {
 	strangers := slices.DeleteFunc(slices.Clone(parts), l.continues)
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if len(parts)-len(strangers) < l.parts {
+	if len(parts)-len(strangers) < l.parts || l.mayHidePrimary(parts) {
 		return parts
 	}
 	return strangers
+}
+
+// mayHidePrimary reports whether one may have come and gone unseen. That shows in the SlotsID of the primary whose slots
+// it had, but not in the offset of its successor. So each epoch since the last survey must then be a present primary's.
+func (l *ledger) mayHidePrimary(parts []*load.Part) bool {
+	last, succeeded, taken := l.histories[epochs], false, int64(0)
+	for _, part := range parts {
+		_, known := l.histories[xxhash.Sum64String(part.SlotsID)]
+		if succeeded = succeeded || !known; part.OwnEpoch > last {
+			taken++
+		}
+	}
+	return succeeded && latestEpoch(parts) > last+taken
 }
 
 // continues reports whether a part is known to have every write that the import has copied from its history.

@@ -29,6 +29,9 @@ type Part struct {
 	IDs []string
 	// SlotsID is the one of them that changes whenever keys or slots move between a cluster's primaries.
 	SlotsID string
+	// Epoch is the latest that its cluster has given out, and OwnEpoch the one in which it got its slots. Each election takes
+	// one, and so does a new primary for its first slot.
+	Epoch, OwnEpoch int64
 	// Offset is how far it has come in that history. It counts only if the part Replicates.
 	Offset     int64
 	Replicates bool
@@ -186,6 +189,8 @@ func describe(ctx context.Context, node *redis.Client, inCluster bool) (p *Part,
 	if inCluster { // as keys may have left and come back, with no trace in the slots
 		p.SlotsID = fmt.Sprintln(p.info["run_id"], p.info["cluster_my_epoch"], p.slots, calls(p.info, "migrate"))
 		p.Version, p.IDs = p.Version+p.SlotsID, append(p.IDs, p.SlotsID)
+		p.Epoch, _ = strconv.ParseInt(p.info["cluster_current_epoch"], 10, 64)
+		p.OwnEpoch, _ = strconv.ParseInt(p.info["cluster_my_epoch"], 10, 64)
 	}
 	p.Reaps = p.info["role"] == "master" && p.info["paused_actions"] == "none"
 	p.clock, err = readClock(func() (int64, error) {
