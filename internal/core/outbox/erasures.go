@@ -1,6 +1,7 @@
 package outbox
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -16,6 +17,14 @@ import (
 
 // lateEntryTime allows for an entry that was appended, or trimmed, long after it was due.
 const lateEntryTime = 24 * time.Hour
+
+// Horizon returns a date that no entry so far is later than. It may be wild.
+func (r *Relay) Horizon() time.Duration {
+	if !r.dated {
+		return math.MaxInt64
+	}
+	return r.horizon
+}
 
 func (r *Relay) readErasures(done func([]event.Erasure, error)) {
 	data := r.replica.Store().Snapshot()

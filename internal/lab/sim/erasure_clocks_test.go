@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"fmt"
 	"testing"
 	"time"
@@ -48,5 +49,40 @@ func TestClocksThatDifferDoNotReorderASendAndAnErasure(t *testing.T) {
 		}
 		w.run(8 * second)
 		all(checks...)()
+	})
+}
+
+// A user makes a send that will fail, changes homes, and is erased. They then come back at the first home, and make another.
+func TestAnErasureDividesAUsersSendsWhateverTheirHomesClocks(t *testing.T) {
+	t.Parallel()
+	playOn(t, referenceLayout(), 1, func(w *world) {
+		for region, skew := range []time.Duration{450 * millisecond, -450 * millisecond} {
+			for _, p := range w.in(topology.Region(region)) {
+				defer w.setClock(p, skew-p.life.origin%wallError)()
+			}
+		}
+		w.run(5 * second)
+		do := func(at topology.Region, c *call.Call) {
+			w.callAll(w.gateway(at), c)
+			w.expect(c.Outcome == call.Answered && c.Reply[0] != '-', "%q gives %q", c.Program.Commands, c.Reply)
+		}
+		receiver := "{" + w.homed(3, "receiver") + "}"
+		do(3, callOf(call.Write, receiver, []string{"SET", receiver, "no list"}))
+		for first := range topology.Region(2) {
+			user := "{" + w.homed(first, "user") + "}"
+			writeAt := func(home topology.Region, command ...string) {
+				move := callOf(call.Move, user)
+				move.Region = home
+				do(home, move)
+				do(home, callOf(call.Write, user, []string{"DEL", user}, command))
+			}
+			writeAt(first, "HS.SEND", "RPUSH", receiver, "secret")
+			writeAt(1-first, "HS.ERASE", user)
+			writeAt(first, "HS.SEND", "RPUSH", receiver, "anew")
+			w.run(8 * second)
+			read := callOf(call.StrongRead, user, []string{"XRANGE", "homestead:send-errors:" + user, "-", "+"})
+			do(first, read)
+			w.expect(!bytes.Contains(read.Reply, []byte("secret")) && bytes.Contains(read.Reply, []byte("anew")), "the failed sends of %s are %q", user, read.Reply)
+		}
 	})
 }

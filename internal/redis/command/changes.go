@@ -75,7 +75,8 @@ func (o *object) change(op string, k kind) page {
 }
 
 // changeTime is later than the partition's last erasure, whatever the clock of the home that made that. A stream that is told of the
-// erasure again hides all up to its date. The marker lasts a day beyond that date, and unlike the tombstone is missed without the disk.
+// erasure again hides all up to its date, and no send from up to then is recorded if it fails.
+// The marker lasts a day beyond that date, and unlike the tombstone is missed without the disk.
 func (r *Runner) changeTime() int64 {
 	if r.erasedUpTo() == 0 {
 		return r.earliest()

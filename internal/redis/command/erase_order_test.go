@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/redis/event"
 )
 
@@ -59,5 +60,22 @@ func TestAnErasureThatIsToldAgainHidesNoLaterWrite(t *testing.T) {
 		if news := fmt.Sprint(h.news()); strings.Contains(news, "secret") || !strings.Contains(news, "first") || !strings.Contains(news, "second") {
 			t.Errorf("after an erasure by a clock that was %d ms fast, the feed has %s", fast, news)
 		}
+	}
+}
+
+func TestAnErasureThatIsToldAgainHidesAWriteFromAFasterClock(t *testing.T) {
+	h := newFedHome(t)
+	h.relay(program(Single, "set {p}a secret"))
+	h.env.HorizonMillis, h.env.NowMillis = h.env.NowMillis, h.env.NowMillis-800
+	h.relay(program(Single, "hs.erase {p}"))
+	snapshot := h.shard.Snapshot()
+	defer snapshot.Close()
+	told, err := Erasures(snapshot, topology.SlotRange{End: topology.Slots})
+	if err != nil || len(told) != 1 {
+		t.Fatalf("the shard has the erasures %v (%v)", told, err)
+	}
+	h.onStream(event.Append, event.Encode(&event.Batch{Erasures: told}))
+	if news := fmt.Sprint(h.news()); strings.Contains(news, "secret") {
+		t.Errorf("the feed has %s", news)
 	}
 }

@@ -117,7 +117,8 @@ func erase(r *Runner, _ [][]byte) error {
 	r.dropLoading()
 	r.logErasure()
 	r.put(store.Outcomes, r.outcomeKey(nil), marker.Append(nil))
-	at := max(r.latest(), r.erasedAt()+1) // later than the last, whatever the clock of the home that made that
+	// It follows the last erasure and all writes so far, whatever the clocks of the homes that made those.
+	at := max(r.latest(), r.erasedAt()+1, min(r.env.HorizonMillis, r.latest()+skewMillis))
 	r.put(store.Members, appendTombstoneKey(nil, r.env.Partition), binary.AppendUvarint(nil, uint64(at)))
 	r.purgeSenders(at)
 	switch {

@@ -86,7 +86,7 @@ func send(r *Runner, args [][]byte) error {
 
 // post adds a send to the partition's outbox.
 func (r *Runner) post(to []byte, args [][]byte) {
-	s := event.Send{From: r.env.Partition, To: to, Number: r.advanceCounter(), AtMillis: r.earliest(), Command: args}
+	s := event.Send{From: r.env.Partition, To: to, Number: r.advanceCounter(), AtMillis: r.changeTime(), Command: args}
 	encoded := event.Encode(&s)
 	r.put(store.Members, r.outboxKey(s.Number), encoded)
 	r.emit(event.Sent, encoded)

@@ -13,6 +13,6 @@ A model suspected it by reading, and a test showed it. A user was erased, came b
 
 **Cost.** One lookup in memory for each change that a feed matches. `BenchmarkFeed/log` took 2.4 to 3.1 µs before and 2.2 to 3.0 after, in three runs each on a crowded host. After an erasure by a fast clock, `time` stands still until the date has caught up.
 
-**What is left,** by reading. An erasure by a slow clock may be dated before a write that it follows, if the home changed in between. If a gap also swallows that erasure, the stream keeps the write's value until `RETAIN`.
+The opposite case, an erasure that is dated before an earlier write, [was fixed later](slow-clock-predates-an-erasure.md).
 
 **Tests.** `TestAnErasureThatIsToldAgainHidesNoLaterWrite` and `events/retold_erasure_hides_a_later_write.py`.
