@@ -121,7 +121,7 @@ func (c *Cell) toldShortage() headroom.Level {
 
 // bar names the region whose lack of room limits the shard's writes, if any does, and gives its level.
 func (l *leader) bar(now time.Duration) (name string, worst headroom.Level) {
-	working, short := l.replicator.Working(), 0
+	var short topology.RegionSet
 	for region := range topology.Region(len(l.cluster.Regions)) {
 		level, heardAt := l.contacts.Shortage(region)
 		if region == l.self.Region {
@@ -130,13 +130,13 @@ func (l *leader) bar(now time.Duration) (name string, worst headroom.Level) {
 			continue
 		}
 		if level >= headroom.Full {
-			short, working = short+1, working&^topology.RegionSet(0).With(region)
+			short = short.With(region)
 		}
 		if level > worst {
 			name, worst = l.cluster.Regions[region], level
 		}
 	}
-	if short == 1 && working.Len() >= confirmingRegions {
+	if short.Len() == 1 && (l.replicator.Working()&^short).Len() >= confirmingRegions {
 		return "", headroom.Ample
 	}
 	return name, worst
