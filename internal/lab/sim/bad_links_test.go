@@ -109,3 +109,33 @@ func TestASlowPartnerIsNoWorseThanADeadOne(t *testing.T) {
 		w.expect(p.failure() == "" && worst < w.cluster.RTT[usWest][euWest]+10*millisecond, "a write took %v: %s", worst, p.failure())
 	})
 }
+
+// Each batch that is sent at once costs its receiver a round, which an overloaded cluster can least afford.
+func TestStallsEverywhereKeepNoSecondPartner(t *testing.T) {
+	t.Parallel()
+	play(t, func(w *world) {
+		var probers []*prober
+		for _, name := range []string{"one", "two", "three", "four"} {
+			probers = append(probers, w.probe(w.gateway(usEast), w.homed(usEast, name), false))
+			w.run(5 * millisecond)
+		}
+		for _, region := range []topology.Region{usWest, usEast, euWest, euNorth} {
+			for _, node := range w.nodesIn(region) {
+				for at := time.Duration(0); at < 9*second; at += 200 * millisecond {
+					w.after(at+w.between(0, 100*millisecond), func() { w.after(w.between(0, 90*millisecond), w.pause(node)) })
+				}
+			}
+		}
+		w.run(second)
+		var frames [topology.MaxRegions]int
+		w.network.eavesdrop = func(from, to *process, _ []byte) {
+			if from.node.Region == usEast {
+				frames[to.node.Region]++
+			}
+		}
+		w.run(8 * second)
+		w.network.eavesdrop = nil
+		w.stop(probers...)
+		w.expect(frames[euWest] < frames[usWest]/2, "the partner was sent %d frames, and the next region %d", frames[usWest], frames[euWest])
+	})
+}
