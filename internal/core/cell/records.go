@@ -38,3 +38,30 @@ func (r *records) release() {
 		}
 	}
 }
+
+// firstEntry returns how many of the records share the next Raft entry, and at most how large that is. Only
+// a large record makes a large entry, since all that follow one for a while travel in a costlier way.
+func (r records) firstEntry() (n, bytes int) {
+	for ; n < len(r); n++ {
+		size := sizeOf(r[n])
+		if n > 0 && bytes+size >= lane.LargeBytes {
+			break
+		}
+		bytes += size
+	}
+	return n, bytes
+}
+
+// sizeOf estimates a record's encoded size, from above.
+func sizeOf(record wire.Value) int {
+	bytes := 64
+	switch r := record.(type) {
+	case *lane.Batch:
+		for i := range r.Entries {
+			bytes += len(r.Entries[i].Payload) + 32
+		}
+	case *receiver.Chunk:
+		bytes += len(r.Effects)
+	}
+	return bytes
+}
