@@ -27,12 +27,7 @@ func (c source) Fill(buf []byte) (n int, err error) {
 
 func (c source) Midway() bool { return c.secure != nil && handshake.Midway(c.secure) }
 
-func (c source) Age() time.Duration {
-	if !c.task.Loop().Stalled(c.now) {
-		return 0
-	}
-	return c.socket.InputAge()
-}
+func (c source) Age() time.Duration { return c.socket.InputAge(c.now) }
 
 // receive fills buf with the next input, as far as it has arrived.
 func (c *conn) receive(buf []byte) (int, error) {

@@ -44,3 +44,17 @@ func TestNoWakeUpIsLostBetweenBusyAndQuiet(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyALongStallHasTheKernelDateInput(t *testing.T) {
+	const now = time.Hour
+	for stall, want := range map[time.Duration]time.Duration{stallTime: now, briefStallTime: now - briefStallTime, briefStallTime + 1: 0} {
+		l := &Loop{lookedAt: now - stall}
+		l.noteStall(l.lookedAt, now)
+		if l.noteLook(now); l.inputAt != want {
+			t.Errorf("after a pass of %v, input is dated %v, want %v", stall, l.inputAt, want)
+		}
+		if l.noteLook(now + time.Second); l.inputAt != now+time.Second {
+			t.Errorf("a pass of %v still counts after the next", stall)
+		}
+	}
+}
