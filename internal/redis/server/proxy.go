@@ -114,7 +114,7 @@ func (c *conn) passOn() {
 
 func (p *passedReads) done() {
 	if task := p.task; p.awaited.Add(-1) == 0 {
-		task.Wake()
+		task.Resume()
 	}
 }
 

@@ -79,9 +79,9 @@ func expectEveryWake(s *Scheduler) {
 		})
 		task.Start()
 		wakers.Go(func() {
-			for range 2000 {
+			for i := range 2000 {
 				posted.Add(1)
-				task.Wake()
+				task.wake(i%3 > 0)
 				<-seen
 			}
 		})
@@ -182,5 +182,25 @@ func TestALateLoopDoesNotVouchForAnEarlyOne(t *testing.T) {
 	close(release)
 	if first := <-times; first > lastSeen {
 		t.Errorf("the first loop is said to have made its pass %v later than it did", first-lastSeen)
+	}
+}
+
+func TestAResumedTaskGoesFirstButNotTwiceInARow(t *testing.T) {
+	s := start(t)
+	turns := make(chan string, 2)
+	other, resumed := s.NewTask(func() { turns <- "other" }), s.NewTask(func() { turns <- "resumed" })
+	s.queues[0].loop.Post(func() {
+		other.Start()
+		resumed.Start()
+	})
+	_, _ = <-turns, <-turns
+	for i, want := range []string{"resumed", "other", "resumed"} {
+		s.queues[0].loop.Post(func() {
+			other.Wake()
+			resumed.Resume()
+		})
+		if first, _ := <-turns, <-turns; first != want {
+			t.Errorf("in round %d, %s went first", i, first)
+		}
 	}
 }

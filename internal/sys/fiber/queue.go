@@ -17,7 +17,8 @@ type Queue struct {
 
 	mu       sync.Mutex
 	ready    ring.Queue[*Task]
-	attended bool // the reactor will look at them again in this pass
+	resumed  ring.Queue[*Task] // go first
+	attended bool              // the reactor will look at them again in this pass
 	idle     []*coroutine
 	closed   bool
 }
@@ -61,23 +62,38 @@ func (q *Queue) work() {
 func (q *Queue) take(inTime bool) *Task {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if q.attended = inTime && q.ready.Len() > 0; !q.attended {
-		if q.ready.Len() > 0 {
+	if q.attended = inTime && q.waiting() > 0; !q.attended {
+		if q.waiting() > 0 {
 			q.loop.Wake()
 		}
 		return nil
 	}
-	t := q.ready.Pop()
+	t := q.next().Pop()
 	if last := len(q.idle) - 1; t.coroutine == nil && last >= 0 {
 		t.coroutine, q.idle = q.idle[last], q.idle[:last]
 	}
 	return t
 }
 
-func (q *Queue) add(t *Task) {
+func (q *Queue) waiting() int { return q.ready.Len() + q.resumed.Len() }
+
+// next returns the line from which the next task comes.
+func (q *Queue) next() *ring.Queue[*Task] {
+	if q.resumed.Len() > 0 {
+		return &q.resumed
+	}
+	return &q.ready
+}
+
+// add lets a task go first if it asks to, but never twice in a row.
+func (q *Queue) add(t *Task, first bool) {
 	q.mu.Lock()
-	q.ready.Push(t)
-	unnoticed := q.ready.Len() == 1 && !q.attended
+	if t.wentFirst = first && !t.wentFirst; t.wentFirst {
+		q.resumed.Push(t)
+	} else {
+		q.ready.Push(t)
+	}
+	unnoticed := q.waiting() == 1 && !q.attended
 	q.mu.Unlock()
 	if unnoticed {
 		q.loop.Wake()

@@ -10,9 +10,9 @@ import (
 
 // A Task is a function that is called whenever the task has been woken, by one goroutine at a
 // time. It must not block, but it can suspend itself, and then goes on from there instead.
-// Such a call is followed by another, for the wake-ups that were about something else.
+// Such a call is followed at once by another, for the wake-ups that were about something else.
 //
-// Any goroutine may call Wake. The other methods, apart from Start, are for the function.
+// Any goroutine may call Wake and Resume. The other methods, apart from Start, are for the function.
 type Task struct {
 	scheduler *Scheduler
 	group     *group
@@ -22,6 +22,7 @@ type Task struct {
 	coroutine *coroutine // while the function has not returned
 	onLoop    bool
 	heavy     bool // the next turn is to be a worker's
+	wentFirst bool // when it last joined a queue
 	turnEnds  time.Duration
 }
 
@@ -41,12 +42,18 @@ func (s *Scheduler) NewTask(run func()) *Task {
 func (t *Task) Loop() *poll.Loop { return t.group.queue.Load().loop }
 
 // Start gives the task its first turn.
-func (t *Task) Start() { t.group.queue.Load().add(t) }
+func (t *Task) Start() { t.group.queue.Load().add(t, false) }
 
 // Wake sees to it that a turn begins after this call.
-func (t *Task) Wake() {
+func (t *Task) Wake() { t.wake(false) }
+
+// Resume is Wake for the end of something that the task has begun. It goes ahead of other tasks, so that a request waits
+// in line only once, and finds its memory still in the processor's cache.
+func (t *Task) Resume() { t.wake(true) }
+
+func (t *Task) wake(first bool) {
 	if t.state.Swap(due) == asleep {
-		t.group.queue.Load().add(t)
+		t.group.queue.Load().add(t, first)
 	}
 }
 
@@ -80,10 +87,10 @@ func (t *Task) resume(onLoop bool, ends time.Duration) (done *coroutine) {
 	midway := t.coroutine.run != nil
 	t.coroutine.run, t.onLoop, t.turnEnds = t.run, onLoop, ends
 	if returned, _ := t.coroutine.next(); returned {
-		done, t.coroutine = t.coroutine, nil
-		if done.run = nil; midway {
-			t.state.Store(due)
+		if t.coroutine.run = nil; midway {
+			return t.resume(onLoop, ends)
 		}
+		done, t.coroutine = t.coroutine, nil
 	}
 	return done
 }
@@ -96,7 +103,7 @@ func (t *Task) settle() {
 		t.heavy = false
 		t.scheduler.addHeavy(t)
 	default:
-		t.group.queue.Load().add(t)
+		t.group.queue.Load().add(t, false)
 	}
 }
 
