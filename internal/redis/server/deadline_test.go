@@ -97,7 +97,7 @@ func TestTraitsGoByWhatAConnectionSays(t *testing.T) {
 	} {
 		r := startRig(t, nil)
 		r.dial().play(strings.ReplaceAll(opening, "\n", " -> …\n") + " -> …")
-		if got := r.connections()[0].identity.Load().traits; got != want {
+		if got := r.connections()[0].allTraits(); got != want {
 			t.Errorf("after %q it has %b, want %b", opening, got, want)
 		}
 	}

@@ -93,7 +93,7 @@ func (c *conn) situation(began, now time.Duration) library.Situation {
 		p.batchAt = now
 	}
 	return library.Situation{
-		Traits: c.identity.Load().traits, Wrote: c.wrote.Load(), Running: running, Leaves: c.leavesByRedirect(),
+		Traits: c.allTraits(), Wrote: c.wrote.Load(), Running: running, Leaves: c.leavesByRedirect(),
 		AtRest: !running && c.tx == nil && !c.midRequest.Load() && c.output.Places() == 0 &&
 			c.output.Waiting() == 0 && c.socket.Unread() == 0 && c.socket.Undelivered() == 0,
 		LastedFor: now - began, SilentFor: now - c.input.NewestAt, StuckFor: now - max(began, p.movedAt, c.input.NewestAt),

@@ -5,6 +5,7 @@ import (
 
 	"github.com/homestead-db/homestead/internal/base/ring"
 	"github.com/homestead-db/homestead/internal/sys/poll"
+	"github.com/homestead-db/homestead/internal/sys/prefetch"
 )
 
 // idleCoroutines are kept by a queue for the next tasks.
@@ -69,10 +70,24 @@ func (q *Queue) take(inTime bool) *Task {
 		return nil
 	}
 	t := q.next().Pop()
+	q.loadAhead()
 	if last := len(q.idle) - 1; t.coroutine == nil && last >= 0 {
 		t.coroutine, q.idle = q.idle[last], q.idle[:last]
 	}
 	return t
+}
+
+// loadAhead prefetches the next task's memory, and the task after that.
+func (q *Queue) loadAhead() {
+	line := q.next()
+	if next := line.Front(); next != nil {
+		for _, span := range (*next).memory {
+			span.Now()
+		}
+	}
+	if after := line.At(line.First() + 1); after != nil {
+		prefetch.Now(*after)
+	}
 }
 
 func (q *Queue) waiting() int { return q.ready.Len() + q.resumed.Len() }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/homestead-db/homestead/internal/sys/poll"
+	"github.com/homestead-db/homestead/internal/sys/prefetch"
 )
 
 // A Task is a function that is called whenever the task has been woken, by one goroutine at a
@@ -18,6 +19,7 @@ type Task struct {
 	group     *group
 	run       func()
 	state     atomic.Uint32
+	memory    [maxSpans + 1]prefetch.Span // with that of run
 
 	coroutine *coroutine // while the function has not returned
 	onLoop    bool
@@ -26,6 +28,8 @@ type Task struct {
 	turnEnds  time.Duration
 }
 
+const maxSpans = 2
+
 // The states of a task.
 const (
 	due    uint32 = iota // it has a turn coming that has yet to begin
@@ -33,9 +37,12 @@ const (
 	asleep               // neither
 )
 
-// NewTask returns a task, which ignores Wake until it is started.
-func (s *Scheduler) NewTask(run func()) *Task {
-	return &Task{scheduler: s, group: &s.groups[s.tasks.Add(1)%Groups], run: run}
+// NewTask returns a task, which ignores Wake until it is started. The given memory, in up to maxSpans pieces, is
+// loaded during the turn before each of its own: with thousands of tasks, none of it is in the processor's cache.
+func (s *Scheduler) NewTask(run func(), memory ...prefetch.Span) *Task {
+	t := &Task{scheduler: s, group: &s.groups[s.tasks.Add(1)%Groups], run: run}
+	t.memory[copy(t.memory[:maxSpans], memory)] = prefetch.SpanOfClosure(run)
+	return t
 }
 
 // Loop returns the one that is to give the task its next turn. Any goroutine may call it.

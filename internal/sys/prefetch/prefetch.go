@@ -20,11 +20,26 @@ type Batch struct{ lines []uintptr }
 func Value[T any](b *Batch, p *T) { b.add(unsafe.Pointer(p), unsafe.Sizeof(*p)) }
 
 // Now starts loading *p, for a caller that has other work to do first.
-func Now[T any](p *T) {
+func Now[T any](p *T) { SpanOf(p).Now() }
+
+// A Span is where a value lies. It does not keep that alive.
+type Span struct{ start, end uintptr }
+
+// SpanOf returns that of *p.
+func SpanOf[T any](p *T) Span {
+	start := uintptr(unsafe.Pointer(p))
+	return Span{start &^ (LineBytes - 1), start + unsafe.Sizeof(*p)}
+}
+
+// SpanOfClosure returns that of what calling f reads first.
+func SpanOfClosure(f func()) Span { return SpanOf(*(**byte)(unsafe.Pointer(&f))) }
+
+// Now starts loading it.
+func (s Span) Now() {
 	const mostLines = 32
 	var lines [mostLines]uintptr
-	start, n := uintptr(unsafe.Pointer(p)), 0
-	for at := start &^ (LineBytes - 1); at < start+unsafe.Sizeof(*p) && n < mostLines; at += LineBytes {
+	n := 0
+	for at := s.start; at < s.end && n < mostLines; at += LineBytes {
 		lines[n], n = at, n+1
 	}
 	load(lines[:n])
