@@ -197,7 +197,12 @@ after an interruption. It deletes nothing, unless --keep is given.`,
 		}
 		o.Log, o.Reader = cmd.ErrOrStderr(), fmt.Sprintf("%s %08x", backup.ReaderPrefix, crc32.ChecksumIEEE([]byte(place.url)))
 		date, err := backup.Create(cmd.Context(), cluster, a, o)
-		if errors.Is(err, context.Canceled) {
+		if errors.Is(err, pull.ErrSplit) && shards == "" {
+			cluster.Close()
+			return cmd.RunE(cmd, nil)
+		} else if errors.Is(err, pull.ErrSplit) {
+			return fmt.Errorf("%w: run this again, and give the new ones to some machine's --shards", err)
+		} else if errors.Is(err, context.Canceled) {
 			return errors.New("interrupted before the backup was complete; the same command goes on from here")
 		} else if err == nil {
 			_, err = fmt.Fprintf(cmd.OutOrStdout(), "The backup has every write up to %s.\n", archive.FormatDate(date))
@@ -234,17 +239,12 @@ func newBackupListCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		l := backupListing{Origin: a.Origin, Encrypted: a.Encrypted, Moments: []momentsSpan{}}
-		for shard, generations := range catalog {
-			if l.Generations += len(generations); len(generations) == 0 {
-				l.Lacking = append(l.Lacking, topology.Shard(shard))
-			}
-			for _, g := range generations {
-				l.CopyBytes += g.Copy.Bytes
-			}
+		l := backupListing{Origin: a.Origin, Encrypted: a.Encrypted, Moments: []momentsSpan{}, Lacking: catalog.Lacking()}
+		for _, g := range catalog.All() {
+			l.Generations, l.CopyBytes = l.Generations+1, l.CopyBytes+g.Copy.Bytes
 		}
 		text := fmt.Sprintf("Backups of cluster %q (%d shards, encrypted: %t). Its %d copies of shards take %s, beside their logs.\n",
-			a.Cluster, a.Shards, a.Encrypted, l.Generations, humanize.Bytes(uint64(l.CopyBytes)))
+			a.Cluster, len(catalog.Shards), a.Encrypted, l.Generations, humanize.Bytes(uint64(l.CopyBytes)))
 		if len(catalog.Spans()) > 0 {
 			text += "It can be restored to any moment from:\n"
 		} else {
@@ -294,11 +294,12 @@ fits the data that it is for. It needs no cluster.`,
 		if latest == 0 {
 			return cmp.Or(catalog.Damage(), errors.New("the backup is unfinished: there is no moment that it has of every shard"))
 		}
-		for shard := 0; newest && shard < len(catalog); shard++ {
-			last := catalog[shard][len(catalog[shard])-1] // a second writer may have gone on with another
-			catalog[shard] = slices.DeleteFunc(catalog[shard], func(g *archive.Generation) bool { return g != last && (last.Covers(latest) || !g.Covers(latest)) })
-		}
-		if err := backup.Verify(cmd.Context(), a, slices.Concat(catalog...), parallel, cmd.ErrOrStderr()); err != nil {
+		chosen := slices.DeleteFunc(catalog.All(), func(g *archive.Generation) bool {
+			all := catalog.Shards[g.Shard]
+			last := all[len(all)-1] // a second writer may have gone on with another
+			return newest && g != last && (last.Covers(latest) || !g.Covers(latest))
+		})
+		if err := backup.Verify(cmd.Context(), a, chosen, parallel, cmd.ErrOrStderr()); err != nil {
 			return err
 		}
 		_, err = fmt.Fprintf(cmd.OutOrStdout(), "The backup is sound, up to %s.\n", archive.FormatDate(latest))
@@ -344,7 +345,7 @@ before that. So a machine's wrong clock deletes nothing.`,
 			cmd.PrintErrf("A restore or an export of %s has not ended, so that moment stays for up to a day.\n", archive.FormatDate(spared))
 			cutoff = spared
 		}
-		for _, shard := range a.AllShards() {
+		for shard := range topology.Shard(len(catalog.Shards)) {
 			pruned, err := a.Prune(cmd.Context(), shard, cutoff, dry)
 			if count += len(pruned); err != nil {
 				return err

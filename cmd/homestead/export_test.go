@@ -19,7 +19,7 @@ func emptyBackup(t *testing.T) (dir string) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	for _, shard := range a.AllShards() {
+	for _, shard := range a.Topology().ShardsAfter(0) {
 		g := a.NewGeneration(shard, 1, stream.Cursor{})
 		bytes, err := g.NewCopyWriter(nil).Close(t.Context())
 		if err = errors.Join(err, g.Finish(t.Context(), bytes)); err != nil {

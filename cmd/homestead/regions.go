@@ -1,18 +1,15 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"slices"
 	"strings"
 	"text/tabwriter"
 	"time"
 
-	"github.com/redis/go-redis/v9"
 	"github.com/spf13/cobra"
 
 	"github.com/homestead-db/homestead/internal/base/membership"
@@ -84,7 +81,7 @@ func newRegionChangeCommand(run func(*regionChange, context.Context) error, cmd 
 	cmd.Flags().BoolVar(&c.detach, "no-wait", false, "return once the order is stored; the cluster carries it out either way")
 	cmd.Args = cobra.ExactArgs(1)
 	cmd.RunE = func(cmd *cobra.Command, names []string) (err error) {
-		c.name, c.out, c.progress = names[0], cmd.OutOrStdout(), cmd.ErrOrStderr()
+		c.subject, c.name, c.out, c.progress = "regions", names[0], cmd.OutOrStdout(), cmd.ErrOrStderr()
 		if c.options, err = target.options(cmd); err != nil {
 			return err
 		} else if err = c.askRegion(cmd.Context()); err != nil {
@@ -97,15 +94,9 @@ func newRegionChangeCommand(run func(*regionChange, context.Context) error, cmd 
 
 // A regionChange is one use of either command.
 type regionChange struct {
-	name          string
-	detach        bool
-	options       redis.Options
-	out, progress io.Writer
-	said          string
-
-	// These are as last seen. The region is zero while the node at --addr does not list it.
-	cluster status.Cluster
-	region  directory.RegionStatus
+	change
+	// region is as last seen, or zero while the node at --addr does not list it.
+	region directory.RegionStatus
 }
 
 func describeStages(r directory.RegionStatus) string {
@@ -139,40 +130,6 @@ func (c *regionChange) askRegion(ctx context.Context) error {
 
 func (c *regionChange) at(stages ...membership.Stage) bool {
 	return slices.ContainsFunc(stages, func(s membership.Stage) bool { return s.String() == c.region.Stage })
-}
-
-func (c *regionChange) say(line string) {
-	if line != c.said {
-		c.said = line
-		_, _ = fmt.Fprintln(c.progress, line)
-	}
-}
-
-// await repeats a step, and shows why, until it succeeds or is refused.
-func (c *regionChange) await(ctx context.Context, step func() error) error {
-	for {
-		err := step()
-		if err == nil || strings.Contains(err.Error(), directory.RefusalPrefix) {
-			return err
-		}
-		select {
-		case <-ctx.Done():
-			return errors.New("interrupted: `homestead regions` shows how far it has come, and the same command goes on from there")
-		case <-time.After(nodesPollInterval):
-			c.say(err.Error())
-		}
-	}
-}
-
-func (c *regionChange) send(ctx context.Context, addr, verb string) error {
-	options := c.options
-	options.Addr = addr
-	return c.await(ctx, func() error {
-		if _, err := askAdmin(ctx, options, verb, c.name); err != nil {
-			return fmt.Errorf("%s: %w", addr, err)
-		}
-		return nil
-	})
 }
 
 // order gives one, and follows it to a stage.
@@ -250,19 +207,6 @@ func (c *regionChange) remove(ctx context.Context) error {
 		c.name+" is removed. Stop its nodes and gateways, take it out of the cluster's description, and run `homestead init`.")
 }
 
-// awaitBriefly refuses the change for an obstacle in the cluster's status that outlasts an election or a restart.
-func (c *regionChange) awaitBriefly(ctx context.Context, obstacle func() string) error {
-	began := time.Now()
-	return c.await(ctx, func() (err error) {
-		if c.cluster, err = askCluster(ctx, c.options); err != nil || obstacle() == "" {
-			return err
-		} else if time.Since(began) > arrivalTimeout {
-			return directory.Refuse("%s: see `homestead status`", obstacle())
-		}
-		return errors.New(obstacle())
-	})
-}
-
 func (c *regionChange) add(ctx context.Context) error {
 	if c.at(membership.Listed) {
 		if err := c.awaitBriefly(ctx, c.unready); err != nil {
@@ -280,9 +224,10 @@ func (c *regionChange) introduce(ctx context.Context, awaited func(node string) 
 	if c.region.Name != "" && !c.at(membership.Listed) {
 		return nil
 	}
+	unlisting := func(all []directory.RegionStatus) bool { return c.find(all).Name == "" }
 	if c.cluster, err = askCluster(ctx, c.options); err != nil || c.isIntroduced(awaited) {
 		return err
-	} else if err := c.relistAll(ctx); err != nil {
+	} else if err := restartAll(ctx, &c.change, "REGIONS", "LIST-REGION", unlisting); err != nil {
 		return err
 	} else if err := c.send(ctx, c.options.Addr, "LIST-REGION"); err != nil { // which may be a gateway's
 		return err
@@ -309,53 +254,5 @@ func (c *regionChange) isIntroduced(awaited func(node string) bool) bool {
 func (c *regionChange) takesPart(node string) bool {
 	return slices.ContainsFunc(c.cluster.Regions, func(r status.Region) bool {
 		return slices.ContainsFunc(r.Nodes, func(n status.NodeHealth) bool { return n.Name == node })
-	})
-}
-
-func (c *regionChange) unready() string {
-	for _, r := range c.cluster.Regions {
-		if i := slices.IndexFunc(r.Nodes, func(n status.NodeHealth) bool { return !n.Ready }); i >= 0 {
-			return r.Nodes[i].Name + " is not ready, so no other node can be restarted"
-		}
-	}
-	return ""
-}
-
-var errRestarting = errors.New("waiting for every node to be ready")
-
-// relistAll restarts the nodes that do not list the region, one in each region at a time, and only while all are ready.
-func (c *regionChange) relistAll(ctx context.Context) error {
-	if err := c.awaitBriefly(ctx, c.unready); err != nil {
-		return err
-	}
-	return c.await(ctx, func() (err error) {
-		roster, err := askRoster(ctx, c.options)
-		if err != nil {
-			return errRestarting
-		}
-		// A node that lists it has stopped already, so the status that follows cannot be from before that.
-		lists, errs := askEach[[]directory.RegionStatus](ctx, c.options, roster.Addrs(), "REGIONS")
-		if c.cluster, err = askCluster(ctx, c.options); cmp.Or(errors.Join(errs...), err) != nil || c.unready() != "" {
-			return errRestarting
-		}
-		restarting, left := map[string]status.Member{}, 0 // the last of each region
-		for i, node := range roster.Nodes {
-			if c.find(lists[i]).Name == "" {
-				restarting[node.Region], left = node, left+1
-			}
-		}
-		if left == 0 {
-			return nil
-		}
-		var names []string
-		for _, node := range roster.Nodes {
-			if restarting[node.Region] == node {
-				if err := c.send(ctx, node.Addr, "LIST-REGION"); err != nil {
-					return err
-				}
-				names = append(names, node.Name)
-			}
-		}
-		return fmt.Errorf("restarting %s with the new topology.toml; %d more after those", strings.Join(names, ", "), left-len(names))
 	})
 }

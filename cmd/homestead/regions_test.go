@@ -14,8 +14,8 @@ import (
 func TestAnAdditionEndsOnlyOnceTheRegionOwnsItsLanes(t *testing.T) {
 	for owned := range 3 {
 		c := regionChange{
-			name: "asia", region: directory.RegionStatus{Stage: membership.Member.String()},
-			cluster: status.Cluster{Shards: 2, Lanes: []status.Lane{{Name: "asia", Owners: map[string]int{"asia": owned, "eu": 2 - owned}}}},
+			region: directory.RegionStatus{Stage: membership.Member.String()},
+			change: change{name: "asia", cluster: status.Cluster{Shards: 2, Lanes: []status.Lane{{Name: "asia", Owners: map[string]int{"asia": owned, "eu": 2 - owned}}}}},
 		}
 		if err := c.remaining(membership.Member); (err == nil) != (owned == 2) {
 			t.Errorf("with %d of 2 lanes: %v", owned, err)
@@ -27,7 +27,7 @@ func TestARegionThatAllListIsGivenUpBesideANodeThatIsNotReady(t *testing.T) {
 	unready := status.Member{Name: "eu-3", Region: "eu", Addr: serveAdmin(t, map[string]any{"STATUS": status.Node{}, "PROBE": status.Probe{}})}
 	region := directory.RegionStatus{Name: "asia", Stage: membership.Listed.String(), Unlisting: []string{"asia-1"}}
 	addr := serveAdmin(t, map[string]any{"NODES": status.Roster{Regions: []string{"eu"}, Nodes: []status.Member{unready}, Whole: true}, "REMOVE-REGION": "OK"})
-	c := regionChange{name: "asia", region: region, detach: true, options: redis.Options{Addr: addr}, out: io.Discard, progress: io.Discard}
+	c := regionChange{region: region, change: change{name: "asia", detach: true, options: redis.Options{Addr: addr}, out: io.Discard, progress: io.Discard}}
 	if err := c.remove(t.Context()); err != nil {
 		t.Error(err)
 	}

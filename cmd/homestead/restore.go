@@ -72,7 +72,9 @@ A user who has been erased since the moment is never restored.`,
 			return err
 		}
 		if shards != "" {
-			if o.Shards, err = parseShards(shards, a.AllShards()); err != nil {
+			if all, err := a.AllShards(cmd.Context()); err != nil {
+				return err
+			} else if o.Shards, err = parseShards(shards, all); err != nil {
 				return err
 			}
 		}

@@ -12,6 +12,7 @@ import (
 	"github.com/homestead-db/homestead/internal/backup/archive"
 	"github.com/homestead-db/homestead/internal/backup/pull"
 	"github.com/homestead-db/homestead/internal/base/partition"
+	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/storage/bucket"
 )
 
@@ -33,9 +34,10 @@ func Capture(ctx context.Context, cluster *pull.Cluster, names [][]byte, scratch
 	}
 	o := Options{Reader: "capture " + rand.Text(), Every: time.Duration(archive.Forever), Parallel: DefaultParallel, Log: log, capturing: true}
 	if len(names) > 0 {
-		wanted := map[string]bool{}
+		wanted, shape := map[string]bool{}, a.Topology()
+		newest := shape.MapAfter(cluster.Splits, func(topology.Shard) bool { return true })
 		for _, name := range names {
-			if shard := a.Topology().ShardOf(partition.Slot(name)); !slices.Contains(o.Shards, shard) {
+			for shard := newest.ShardOf(partition.Slot(name)); !slices.Contains(o.Shards, shard); shard = shape.ParentOf(shard) { // any may have it
 				o.Shards = append(o.Shards, shard)
 			}
 			wanted[string(name)] = true

@@ -266,7 +266,7 @@ func TestVerifyTellsPruningFromDamage(t *testing.T) {
 	a := must(archive.Create(t.Context(), folder, nil, mockHost{}.Origin()))
 	storeEmpty(t, a, 0, 1, 2)
 	storeEmpty(t, a, 0, 2, 3)
-	generations := must(a.Catalog(t.Context()))[0]
+	generations := must(a.Catalog(t.Context())).Shards[0]
 	must(a.Prune(t.Context(), 0, archive.Forever, false))
 	if err := Verify(t.Context(), a, generations, 1, io.Discard); err != nil {
 		t.Errorf("a backup that is pruned meanwhile gives %v", err)

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"sync"
@@ -58,7 +59,7 @@ type Options struct {
 // Began, that every shard can be read as of. It goes on from what an earlier run has stored.
 func Create(ctx context.Context, cluster *pull.Cluster, a *archive.Archive, o Options) (stream.Date, error) {
 	if len(o.Shards) == 0 {
-		o.Shards = a.AllShards()
+		o.Shards = cluster.AllShards()
 	}
 	label, holdTime := "backing up", resumeTime
 	if o.capturing {
@@ -132,6 +133,8 @@ func (s *shardCreation) supervise(ctx context.Context, f *follower) error {
 		s.mu.Unlock()
 		if ctx.Err() != nil {
 			return s.end(context.WithoutCancel(ctx), f, reached)
+		} else if errors.Is(err, pull.ErrSplit) {
+			return err
 		}
 		if failingSince.IsZero() || storedAt.After(failingSince) {
 			failingSince = time.Now()

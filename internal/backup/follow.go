@@ -15,6 +15,7 @@ import (
 	"github.com/homestead-db/homestead/internal/backup/archive"
 	"github.com/homestead-db/homestead/internal/backup/pull"
 	"github.com/homestead-db/homestead/internal/core/lane"
+	"github.com/homestead-db/homestead/internal/core/split"
 	"github.com/homestead-db/homestead/internal/core/stream"
 )
 
@@ -161,7 +162,7 @@ func (f *follower) advance(ctx context.Context, t *tail, goal stream.Date) (wait
 	if err != nil {
 		return 0, err
 	}
-	t.entries, t.read = append(t.entries, r.Entries...), archive.End{Date: max(t.read.Date, r.Date), Cursor: r.Cursor}
+	t.entries, t.read = append(t.entries, r.Entries...), archive.End{Date: max(t.read.Date, r.Date), Cursor: r.Cursor, Moves: t.read.Moves.With(r.Moves)}
 	for i := range r.Entries {
 		e := &r.Entries[i]
 		if t.bytes += len(e.Effects); e.Date == 0 && len(e.Effects) > 0 {
@@ -184,7 +185,7 @@ func (f *follower) advance(ctx context.Context, t *tail, goal stream.Date) (wait
 		if t.doubt.store(end.Date, bounded, len(t.entries) > 0); f.passing && t == f.current {
 			f.report() // so that the run does not end at a moment which this segment hides
 		}
-		if err := cmp.Or(ctx.Err(), f.nameRegions(ctx, t)); err != nil {
+		if err := cmp.Or(ctx.Err(), f.nameRegions(ctx, t), f.raiseFormat(ctx, t)); err != nil {
 			return 0, err
 		} else if _, err := t.Append(ctx, t.entries, end); err != nil {
 			return 0, err
@@ -214,6 +215,16 @@ func (f *follower) nameRegions(ctx context.Context, t *tail) error {
 		return fmt.Errorf("shard %d has a lane of a region that no node has named", f.source.Number)
 	}
 	t.regions = regions
+	return f.archive.Renew(ctx, origin)
+}
+
+// raiseFormat lets the archive store a split's dates, which its cluster's format allows by then.
+func (f *follower) raiseFormat(ctx context.Context, t *tail) error {
+	if t.read.Moves == t.End.Moves {
+		return nil
+	}
+	origin := f.origin(ctx, 0)
+	origin.Format = max(origin.Format, split.Since)
 	return f.archive.Renew(ctx, origin)
 }
 

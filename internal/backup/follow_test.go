@@ -153,7 +153,7 @@ func TestTwoFirstCopiesLeaveNoDateBetweenThem(t *testing.T) {
 			for _, i := range order {
 				must(followers[i].stepCopy(ctx))
 			}
-			if catalog, err := a.Catalog(ctx); err != nil || len(catalog[0]) != 2 || len(catalog.Spans()) != 1 {
+			if catalog, err := a.Catalog(ctx); err != nil || len(catalog.Shards[0]) != 2 || len(catalog.Spans()) != 1 {
 				t.Errorf("copies that were finished in the order %v are %v, with the spans %v (%v)", order, catalog, catalog.Spans(), err)
 			}
 		})

@@ -45,7 +45,7 @@ func TestARunAmidWritesWithoutADateEndsAtAMomentThatItHas(t *testing.T) {
 			}
 			pass(eagerInterval)
 		}
-		if g := must(a.Catalog(ctx))[0][0]; !g.Covers(c.reached) || c.reached < lastUndated-stream.Date(time.Second) {
+		if g := must(a.Catalog(ctx)).Shards[0][0]; !g.Covers(c.reached) || c.reached < lastUndated-stream.Date(time.Second) {
 			t.Errorf("the run ends at %v, and has writes without a date up to %v (it can be read: %t)",
 				time.Duration(c.reached-began), time.Duration(lastUndated-began), g.Covers(c.reached))
 		}

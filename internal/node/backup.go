@@ -13,6 +13,7 @@ import (
 	"github.com/homestead-db/homestead/internal/backup/pull"
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/base/wire"
+	"github.com/homestead-db/homestead/internal/core/split"
 	"github.com/homestead-db/homestead/internal/core/stream"
 	"github.com/homestead-db/homestead/internal/node/status"
 )
@@ -120,13 +121,17 @@ func (s streams) serve(ctx context.Context, founding, request []byte) ([]byte, e
 	if err != nil {
 		return nil, err
 	}
+	if response.Splits > 0 { // which a tool of v0.8.0 then refuses, rather than miss half of the users
+		return split.Since.Append(nil, response), nil
+	}
 	return stream.Since.Append(nil, response), nil
 }
 
 // layout carries out HS.ADMIN REPLICAS.
 func (s streams) layout() ([]byte, error) {
 	cluster := s.config.Cluster
-	l := pull.Layout{Origin: s.Origin(), Date: time.Now(), Undated: true, Replicas: make([][]int, cluster.Shards)}
+	l := pull.Layout{Origin: s.Origin(), Splits: cluster.Splits(), Date: time.Now(), Undated: true}
+	l.Replicas = make([][]int, cluster.Shards<<l.Splits)
 	if date, known := s.host.Clock().Date(backend(s).Now()); known {
 		l.Date, l.Undated = time.Unix(0, int64(date.Latest)), false
 	}

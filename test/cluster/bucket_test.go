@@ -47,26 +47,33 @@ func invoiceOf(key string) string {
 
 func startOffloaded(t *testing.T) offloaded {
 	takeRoom(t)
-	address, w := buckettest.OpenS3(t), offloaded{down: new(atomic.Bool), keys: offloadtest.Keyring{}, orders: map[string][]string{}}
+	address, down := buckettest.OpenS3(t), new(atomic.Bool)
 	parsed, _ := url.Parse(address)
 	server, _ := url.Parse(parsed.Query().Get("endpoint"))
 	forward := httputil.NewSingleHostReverseProxy(server)
 	forward.ErrorHandler = func(reply http.ResponseWriter, _ *http.Request, _ error) { reply.WriteHeader(http.StatusBadGateway) }
 	proxy := httptest.NewServer(http.HandlerFunc(func(reply http.ResponseWriter, request *http.Request) {
-		if time.Sleep(100 * time.Millisecond); w.down.Load() {
+		if time.Sleep(100 * time.Millisecond); down.Load() {
 			reply.WriteHeader(http.StatusServiceUnavailable)
 		} else {
 			forward.ServeHTTP(reply, request)
 		}
 	}))
 	t.Cleanup(proxy.Close)
+	w := startWithInvoices(t, strings.Replace(address, server.String(), proxy.URL, 1))
+	b, err := bucket.Open(address)
+	w.must(err)
+	w.bucket, w.down = b, down
+	return w
+}
+
+func startWithInvoices(t *testing.T, historyBucket string) offloaded {
+	w := offloaded{keys: offloadtest.Keyring{}, orders: map[string][]string{}}
 	w.world = open(t, devtest.Start(t, dev.Options{
-		Shards: 1, MemoryBytes: 32 << 20, HistoryBucket: strings.Replace(address, server.String(), proxy.URL, 1),
+		Shards: 1, MemoryBytes: 32 << 20, HistoryBucket: historyBucket,
 		Workload: &workload.Workload{Regions: []string{usWest, usEast}, RTTMillis: [][]float64{{0, 10}, {10, 0}}},
 	}).ManifestPath())
 	var err error
-	w.bucket, err = bucket.Open(address)
-	w.must(err)
 	w.founded, err = folder.ReadFounding(w.cluster.Nodes[0].Dir)
 	w.must(err)
 	for _, home := range w.cluster.Regions {

@@ -77,6 +77,91 @@ func fieldsInOrder(change client.Change) (fields []string) {
 	return fields
 }
 
+// A trade is a market's transfers, and a consumer of its feed that keeps changing region.
+type trade struct {
+	world
+	m        *market.Market
+	clients  []*client.Client
+	began    time.Time
+	stop     func()
+	trading  sync.WaitGroup
+	consumed atomic.Int64
+
+	mu     sync.Mutex
+	copied *market.Consumer
+}
+
+func (w world) openMarket(m *market.Market) *trade {
+	clients := []*client.Client{w.goClient(0, false), w.goClient(1, false), w.goClient(2, true), w.goClient(3, false)}
+	w.must(clients[0].CreateFeed(w.Context(), client.Feed{Name: m.Name, Match: m.Patterns(), Streams: m.Streams}))
+	w.must(clients[0].CreateGroup(w.Context(), client.Consumer{Feed: m.Name, Group: market.Group}))
+	return &trade{world: w, m: m, clients: clients, copied: &market.Consumer{Copy: market.Copy{}}}
+}
+
+func (x *trade) begin(traders uint64, goesOn func(made uint64) bool) {
+	var consuming sync.WaitGroup
+	var made atomic.Uint64
+	ctx, stop := context.WithCancel(x.Context())
+	x.began, x.stop = time.Now(), stop
+	x.Cleanup(consuming.Wait)
+	x.Cleanup(x.trading.Wait)
+	for i := range traders {
+		x.trading.Go(func() {
+			for random := rand.New(rand.NewPCG(1, i)); ctx.Err() == nil && goesOn(made.Load()); {
+				transfer, commands := x.m.Transfer(random, made.Add(1)), []client.Command(nil)
+				for _, words := range transfer.Commands {
+					commands = append(commands, words)
+				}
+				region := slices.Index(x.m.Accounts, transfer.From) + random.IntN(20)/19*random.IntN(4) // one in twenty is away
+				if _, err := x.clients[region%4].Session("").Write(ctx, transfer.From, commands...); err == nil {
+					x.mu.Lock()
+					x.m.Confirmed = append(x.m.Confirmed, transfer.ID)
+					x.mu.Unlock()
+				} else if ctx.Err() == nil {
+					x.Error(err)
+				}
+			}
+		})
+	}
+	versions := map[string]int64{}
+	consuming.Go(func() {
+		for region := 0; ctx.Err() == nil; region++ {
+			stay, leave := context.WithTimeout(ctx, 4*time.Second)
+			err := x.clients[region%4].Consume(stay, client.Consumer{Feed: x.m.Name, Group: market.Group}, func(_ context.Context, changes []client.Change) (err error) {
+				x.mu.Lock()
+				defer x.mu.Unlock()
+				x.consumed.Add(int64(len(changes)))
+				for _, change := range changes {
+					if change.Version > versions[change.Key] {
+						versions[change.Key], err = change.Version, errors.Join(err, x.copied.Apply(fieldsInOrder(change)))
+					}
+				}
+				return err
+			})
+			if leave(); !errors.Is(err, client.ErrUnavailable) {
+				x.Error("consuming the feed:", err)
+				return
+			}
+		}
+	})
+}
+
+// end waits for the last transfers, and checks the books against the sends and the feed.
+func (x *trade) end() {
+	x.trading.Wait()
+	x.Logf("%d transfers took %v", len(x.m.Confirmed), time.Since(x.began))
+	for last := int64(-1); *transfersFlag > 100_000 && x.consumed.Load() > last; time.Sleep(10 * time.Second) { // a small machine falls behind
+		last = x.consumed.Load()
+		x.Logf("after %v the consumer has had %d changes", time.Since(x.began), last)
+	}
+	x.awaitBooks(x.m, func(b *market.Books) error {
+		x.mu.Lock()
+		defer x.mu.Unlock()
+		return errors.Join(b.CheckSends(), b.CheckFeed([]*market.Consumer{x.copied}))
+	})
+	x.stop()
+}
+
 func TestTransfersOutliveFaultsAndRestores(t *testing.T) {
 	takeRoom(t)
 	url, source := buckettest.Folder(t), devtest.Start(t, dev.Options{Shards: 3})
@@ -86,63 +171,15 @@ func TestTransfersOutliveFaultsAndRestores(t *testing.T) {
 		w.must(errors.Join(err, os.WriteFile(n.Config, fmt.Appendf(text, "\n[backup]\nto = %q\n", url), 0o600)))
 	}
 	m := market.New("shop", w.cluster.Regions, max(40, int(*transfersFlag/500)), 8)
-	clients := []*client.Client{w.goClient(0, false), w.goClient(1, false), w.goClient(2, true), w.goClient(3, false)}
-	w.must(clients[0].CreateFeed(t.Context(), client.Feed{Name: m.Name, Match: m.Patterns(), Streams: m.Streams}))
-	w.must(clients[0].CreateGroup(t.Context(), client.Consumer{Feed: m.Name, Group: market.Group}))
+	trade := w.openMarket(m)
 	w.fault("kill", w.cluster.Regions...)
 	w.fault("start", w.cluster.Regions...)
 	w.awaitReady()
 	w.awaitBackup(usWest)
 
-	var mu sync.Mutex
-	var trading, consuming sync.WaitGroup
-	var made atomic.Uint64
-	var consumed atomic.Int64
 	var calm atomic.Bool
-	ctx, stop := context.WithCancel(t.Context())
-	defer consuming.Wait()
-	defer trading.Wait()
-	defer stop()
 	began := time.Now()
-	for i := range max(16, *transfersFlag/1000) {
-		trading.Go(func() {
-			for random := rand.New(rand.NewPCG(1, i)); ctx.Err() == nil && (made.Load() < *transfersFlag || !calm.Load()); {
-				transfer, commands := m.Transfer(random, made.Add(1)), []client.Command(nil)
-				for _, words := range transfer.Commands {
-					commands = append(commands, words)
-				}
-				region := slices.Index(m.Accounts, transfer.From) + random.IntN(20)/19*random.IntN(4) // one in twenty is away
-				if _, err := clients[region%4].Session("").Write(ctx, transfer.From, commands...); err == nil {
-					mu.Lock()
-					m.Confirmed = append(m.Confirmed, transfer.ID)
-					mu.Unlock()
-				} else if ctx.Err() == nil {
-					t.Error(err)
-				}
-			}
-		})
-	}
-	copied, versions := &market.Consumer{Copy: market.Copy{}}, map[string]int64{}
-	consuming.Go(func() {
-		for region := 0; ctx.Err() == nil; region++ {
-			stay, leave := context.WithTimeout(ctx, 4*time.Second)
-			err := clients[region%4].Consume(stay, client.Consumer{Feed: m.Name, Group: market.Group}, func(_ context.Context, changes []client.Change) (err error) {
-				mu.Lock()
-				defer mu.Unlock()
-				consumed.Add(int64(len(changes)))
-				for _, change := range changes {
-					if change.Version > versions[change.Key] {
-						versions[change.Key], err = change.Version, errors.Join(err, copied.Apply(fieldsInOrder(change)))
-					}
-				}
-				return err
-			})
-			if leave(); !errors.Is(err, client.ErrUnavailable) {
-				t.Error("consuming the feed:", err)
-				return
-			}
-		}
-	})
+	trade.begin(max(16, *transfersFlag/1000), func(made uint64) bool { return made < *transfersFlag || !calm.Load() })
 
 	w.fault("kill", w.cluster.NodesOf(euNorth)[0].Name, w.cluster.NodesOf(euWest)[1].Name)
 	w.awaitBackup(usWest)
@@ -153,18 +190,7 @@ func TestTransfersOutliveFaultsAndRestores(t *testing.T) {
 	w.fault("start", w.cluster.Regions...)
 	w.awaitReady()
 	calm.Store(true)
-	trading.Wait()
-	t.Logf("%d transfers took %v", len(m.Confirmed), time.Since(began))
-	for last := int64(-1); *transfersFlag > 100_000 && consumed.Load() > last; time.Sleep(10 * time.Second) { // a small machine falls behind
-		last = consumed.Load()
-		t.Logf("after %v the consumer has had %d changes", time.Since(began), last)
-	}
-	w.awaitBooks(m, func(b *market.Books) error {
-		mu.Lock()
-		defer mu.Unlock()
-		return errors.Join(b.CheckSends(), b.CheckFeed([]*market.Consumer{copied}))
-	})
-	stop()
+	trade.end()
 	w.fault("kill", w.cluster.Regions...)
 	w.must(source.Stop())
 

@@ -82,14 +82,6 @@ func (o *Origin) Topology() *topology.Cluster {
 	return &topology.Cluster{ID: o.Cluster, Regions: o.Regions, Shards: o.Shards}
 }
 
-// AllShards lists the cluster's.
-func (o *Origin) AllShards() (all []topology.Shard) {
-	for shard := range o.Shards {
-		all = append(all, topology.Shard(shard))
-	}
-	return all
-}
-
 type root struct {
 	Origin
 	Encrypted bool `json:"encrypted"`

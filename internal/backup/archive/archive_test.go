@@ -35,6 +35,7 @@ func originIn(format wire.Version) Origin {
 // A shard runs real commands, and keeps their entries.
 type shard struct {
 	*testing.T
+	number  topology.Shard
 	dir     string
 	archive *Archive
 	bank    *store.Bank
@@ -42,6 +43,7 @@ type shard struct {
 	date    stream.Date
 	cursor  stream.Cursor
 	entries []stream.Entry
+	moves   Moves
 }
 
 func newShard(t *testing.T, key []byte) *shard {
@@ -103,7 +105,7 @@ func (s *shard) churn(random *rand.Rand, writes int) {
 func (s *shard) copy() *Generation {
 	snapshot := s.bank.Snapshot()
 	defer snapshot.Close()
-	g := s.archive.NewGeneration(0, s.date, s.cursor)
+	g := s.archive.NewGeneration(s.number, s.date, s.cursor)
 	w := g.NewCopyWriter(nil)
 	for place, more := []byte(nil), true; more; more = len(place) > 0 {
 		var chunk []byte
@@ -111,7 +113,7 @@ func (s *shard) copy() *Generation {
 		chunk, place, err = snapshot.Chunk(place, 4<<10)
 		s.check(errors.Join(err, w.Add(s.Context(), chunk)))
 	}
-	g.End.Date = s.date
+	g.End.Date, g.End.Moves = s.date, s.moves
 	s.check(g.Finish(s.Context(), must(w.Close(s.Context()))))
 	return g
 }
@@ -120,7 +122,7 @@ func (s *shard) copy() *Generation {
 func (s *shard) flush(g *Generation) {
 	lacking := slices.DeleteFunc(slices.Clone(s.entries), func(e stream.Entry) bool { return e.Position <= g.End.Cursor[e.Lane].Position })
 	s.date += 1e6
-	must(g.Append(s.Context(), lacking, End{Date: s.date, Cursor: s.cursor}))
+	must(g.Append(s.Context(), lacking, End{Date: s.date, Cursor: s.cursor, Moves: s.moves}))
 }
 
 type content map[string]string
@@ -147,10 +149,13 @@ func (s *shard) read(date stream.Date, names ...[]byte) (content, error) {
 	}
 	c := content{}
 	m.Scratch = s.TempDir()
-	return c, m.Each(s.Context(), 0, func(p *Partition) error {
-		c.add(p.Effects)
-		return nil
-	})
+	for _, shard := range m.ShardsRead() {
+		err = errors.Join(err, m.Each(s.Context(), shard, func(p *Partition) error {
+			c.add(p.Effects)
+			return nil
+		}))
+	}
+	return c, err
 }
 
 func (s *shard) expect(date stream.Date, want content) {

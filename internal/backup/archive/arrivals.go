@@ -5,7 +5,6 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/homestead-db/homestead/internal/base/partition"
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/redis/command"
 )
@@ -15,7 +14,7 @@ func (m *Moment) UnderWay(ctx context.Context, sends []command.Unsettled) ([]com
 	all := reading{Moment: m, ranks: m.chosenRanks()}
 	incoming := map[topology.Shard]map[string][]command.Unsettled{}
 	for _, s := range sends {
-		if shard := m.Topology().ShardOf(partition.Slot(s.To)); all.chosen(s.To) {
+		if shard := m.ShardOf(s.To); all.chosen(s.To) {
 			if incoming[shard] == nil {
 				incoming[shard] = map[string][]command.Unsettled{}
 			}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"slices"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
@@ -15,27 +16,63 @@ type Span struct{ From, To stream.Date }
 
 func (s Span) compare(other Span) int { return cmp.Compare(s.From, other.From) }
 
-// A Catalog has each shard's finished generations, from the oldest.
-type Catalog [][]*Generation
+// A Catalog is all that an archive has.
+type Catalog struct {
+	// Shards has the finished generations of each, from the oldest.
+	Shards   [][]*Generation
+	founding int // of those
+}
 
 // Catalog loads every generation, damaged ones too.
 func (a *Archive) Catalog(ctx context.Context) (Catalog, error) {
-	c := make(Catalog, a.Shards)
-	return c, inParallel(ctx, a.Shards, func(ctx context.Context, shard int) error {
+	return a.catalog(ctx, (*Generation).Load)
+}
+
+// catalog skims every generation, and passes on those that are finished.
+func (a *Archive) catalog(ctx context.Context, then func(*Generation, context.Context) error) (Catalog, error) {
+	shards, err := a.AllShards(ctx)
+	c := Catalog{make([][]*Generation, len(shards)), a.Shards}
+	if err != nil {
+		return c, err
+	}
+	return c, inParallel(ctx, len(shards), func(ctx context.Context, shard int) error {
 		all, err := a.skimmed(ctx, topology.Shard(shard))
 		for _, g := range finished(all) {
-			if err := g.Load(ctx); err != nil {
+			if err := then(g, ctx); err != nil {
 				return err
 			}
 		}
-		c[shard] = finished(all)
+		c.Shards[shard] = finished(all)
 		return err
 	})
 }
 
+// All returns the generations of every shard.
+func (c Catalog) All() []*Generation { return slices.Concat(c.Shards...) }
+
+func (c Catalog) needs() map[topology.Shard]stream.Date {
+	all := moves{}
+	for _, g := range c.All() {
+		all.add(g.End.Moves.list())
+	}
+	return all.needs(c.founding)
+}
+
+func (c Catalog) of(shard topology.Shard) []*Generation {
+	if int(shard) >= len(c.Shards) {
+		return nil
+	}
+	return c.Shards[shard]
+}
+
+// Lacking lists the shards that have had slots, and have no finished copy.
+func (c Catalog) Lacking() []topology.Shard {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(c.needs())), func(s topology.Shard) bool { return len(c.of(s)) > 0 })
+}
+
 // Damage names what the generations lack.
 func (c Catalog) Damage() (damage error) {
-	for _, g := range slices.Concat(c...) {
+	for _, g := range c.All() {
 		damage = errors.Join(damage, g.Damage)
 	}
 	return damage
@@ -63,9 +100,12 @@ func finished(all []*Generation) []*Generation {
 // Spans returns the dates that every shard can be read as of, in order.
 func (c Catalog) Spans() []Span {
 	common := []Span{{0, Forever}}
-	for _, generations := range c {
+	for shard, from := range c.needs() {
 		var all, own, both []Span
-		for _, g := range generations {
+		if from > 0 {
+			all = []Span{{0, from - 1}}
+		}
+		for _, g := range c.of(shard) {
 			all = append(all, g.spans()...)
 		}
 		for _, s := range slices.SortedFunc(slices.Values(all), Span.compare) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/base/wire"
@@ -57,24 +58,38 @@ type erasure struct {
 // is read, unless an order has given them up. The user was then served again, and such an erasure must not hide their later writes.
 // The furthest generation counts even if it is an earlier one, as a second writer can go on with that.
 func (m *Moment) erasures(ctx context.Context, shard topology.Shard) (map[string]erasure, error) {
+	kin, err := m.kin(ctx, shard)
+	if err != nil {
+		return nil, err
+	}
+	var lists []tombstones
+	for _, other := range append(kin, shard) {
+		some, err := m.tombstonesIn(ctx, other, m.generations[shard])
+		if lists = append(lists, some...); err != nil {
+			return nil, err
+		}
+	}
+	all := lastErasures(lists...)
+	maps.DeleteFunc(all, func(name string, _ erasure) bool { return m.ShardOf([]byte(name)) != shard })
+	return all, nil
+}
+
+// tombstonesIn returns those of a shard that bear on a generation, which may be of another.
+func (m *Moment) tombstonesIn(ctx context.Context, shard topology.Shard, read *Generation) ([]tombstones, error) {
 	generations, err := m.skimmed(ctx, shard)
 	if err != nil {
 		return nil, err
 	}
 	lists, last := make([]tombstones, len(generations)), furthest(generations)
-	if err := inParallel(ctx, len(generations), func(ctx context.Context, i int) error {
-		g, read := generations[i], m.generations[shard]
-		if g == last || g.folder == read.folder {
+	return lists, inParallel(ctx, len(generations), func(ctx context.Context, i int) error {
+		if g := generations[i]; g == last || g.folder == read.folder {
 			return g.findTombstones(ctx, &lists[i], g.folder != read.folder, m.chosenRanks())
 		} else if g.folder > read.folder { // whose erasures the furthest has too, unless they were given up
 			_, err := g.readLists(ctx, &lists[i])
 			return err
 		}
 		return nil
-	}); err != nil {
-		return nil, err
-	}
-	return lastErasures(lists...), nil
+	})
 }
 
 func lastErasures(lists ...tombstones) map[string]erasure {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/base/wire"
+	"github.com/homestead-db/homestead/internal/core/split"
 	"github.com/homestead-db/homestead/internal/core/stream"
 	"github.com/homestead-db/homestead/internal/storage/bucket"
 )
@@ -75,12 +76,27 @@ func (x *Copy) Code(c *wire.Codec) {
 }
 
 // An End is how far a log goes: every write that was confirmed before its date is within its cursor.
-type End stream.Watermark
+type End struct {
+	Date   stream.Date
+	Cursor stream.Cursor
+	// Moves has every close and opening within the cursor, and perhaps later ones.
+	Moves Moves
+}
 
 // Code implements wire.Value.
 func (e *End) Code(c *wire.Codec) {
 	c.Stamp()
-	(*stream.Watermark)(e).Code(c)
+	e.codeFields(c)
+}
+
+func (e *End) codeFields(c *wire.Codec) {
+	w := stream.Watermark{Date: e.Date, Cursor: e.Cursor}
+	if w.Code(c); c.Decoding() {
+		*e = End{Date: w.Date, Cursor: w.Cursor}
+	}
+	if c.Since(split.Since) {
+		c.String((*string)(&e.Moves))
+	}
 }
 
 func (e *End) before(other *End) bool {

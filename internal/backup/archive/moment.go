@@ -10,7 +10,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/homestead-db/homestead/internal/base/partition"
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/core/stream"
@@ -42,31 +41,26 @@ type Moment struct {
 	names        [][]byte
 	ends, audits bool
 	generations  map[topology.Shard]*Generation
+	// holders picks the partitions of each generation that count, unless it audits.
+	holders topology.ShardMap
 }
 
 // At returns the moment of a date, for some partitions or else for all. It looks only at their shards.
 func (a *Archive) At(ctx context.Context, date stream.Date, names [][]byte) (*Moment, error) {
 	m := &Moment{Archive: a, Date: date, names: names, ends: date == Ends, generations: map[topology.Shard]*Generation{}}
-	for _, name := range names {
-		m.generations[a.Topology().ShardOf(partition.Slot(name))] = nil
-	}
-	for shard := 0; shard < a.Shards && len(names) == 0; shard++ {
-		m.generations[topology.Shard(shard)] = nil
-	}
-	shards := m.ShardsRead()
-	found := make([]*Generation, len(shards))
-	err := inParallel(ctx, len(shards), func(ctx context.Context, i int) (err error) {
-		if date < 0 {
-			found[i], err = a.last(ctx, shards[i])
-		} else {
-			found[i], err = a.covering(ctx, shards[i], date)
-		}
-		return err
-	})
+	byShard, moves, err := m.gather(ctx, date)
 	if err != nil {
 		return nil, err
-	} else if i := slices.Index(found, nil); i >= 0 {
-		return nil, a.explainLack(ctx, shards[i], date)
+	}
+	shards := slices.Sorted(maps.Keys(byShard))
+	found := make([]*Generation, len(shards))
+	for i, shard := range shards {
+		g := byShard[shard]
+		if found[i] = g; date == Latest && int(shard) >= a.Shards && (g == nil || g.End.Date < moves[shard].Date) {
+			return a.atLastInCommon(ctx, names, Forever, false)
+		} else if g == nil {
+			return nil, a.explainLack(ctx, shard, date)
+		}
 	}
 	if date < 0 {
 		m.Date = Forever
@@ -74,24 +68,36 @@ func (a *Archive) At(ctx context.Context, date stream.Date, names [][]byte) (*Mo
 	for _, g := range found {
 		m.Date = min(m.Date, g.End.Date)
 	}
-	if date != Latest || !slices.ContainsFunc(found, func(g *Generation) bool { return !g.Covers(m.Date) }) {
-		err := inParallel(ctx, len(shards), func(ctx context.Context, i int) (err error) {
-			found[i], err = found[i].until(ctx, m.cut())
-			return err
-		})
-		for i, g := range found {
-			m.generations[shards[i]] = g
-		}
-		return m, err
+	if date == Latest && slices.ContainsFunc(found, func(g *Generation) bool { return !g.Covers(m.Date) }) {
+		return a.atLastInCommon(ctx, names, m.Date, slices.ContainsFunc(found, func(g *Generation) bool { return g.From <= m.Date && !g.Covers(m.Date) }))
 	}
-	catalog, err := a.Catalog(ctx) // some shards have newer copies, which the others have yet to reach
-	undated := slices.ContainsFunc(found, func(g *Generation) bool { return g.From <= m.Date && !g.Covers(m.Date) })
+	m.holders = moves.mapAt(a.Topology(), m.cut())
+	found = slices.DeleteFunc(found, func(g *Generation) bool {
+		_, holds := m.holders.SlotsOf(g.Shard)
+		return !holds || len(names) > 0 && !slices.ContainsFunc(names, func(name []byte) bool { return m.ShardOf(name) == g.Shard })
+	})
+	if err := inParallel(ctx, len(found), func(ctx context.Context, i int) (err error) {
+		found[i], err = found[i].until(ctx, m.cut())
+		return err
+	}); err != nil {
+		return nil, err
+	}
+	for _, g := range found {
+		m.generations[g.Shard] = g
+	}
+	return m, nil
+}
+
+// atLastInCommon is for shards that have newer copies, or are new, which the others have yet to reach. It falls
+// short of the date that they have all reached only if neither damage nor writes without a date are the cause.
+func (a *Archive) atLastInCommon(ctx context.Context, names [][]byte, reached stream.Date, undated bool) (*Moment, error) {
+	catalog, err := a.Catalog(ctx)
 	if err != nil {
 		return nil, err
-	} else if latest := catalog.Latest(); latest >= m.Date || latest > 0 && catalog.Damage() == nil && !undated {
+	} else if latest := catalog.Latest(); latest >= reached || latest > 0 && catalog.Damage() == nil && !undated {
 		return a.At(ctx, latest, names)
 	} else if latest > 0 {
-		return nil, a.explainLack(ctx, shards[0], date)
+		return nil, catalog.lack(Latest)
 	}
 	return nil, errors.Join(catalog.Damage(), Lack(`the shards' backups have no moment in common: finish the backup, or take each shard's last with "--at end"`))
 }
@@ -105,18 +111,22 @@ func (a *Archive) explainLack(ctx context.Context, shard topology.Shard, date st
 	catalog, err := a.Catalog(ctx)
 	if err != nil {
 		return err
-	} else if len(catalog[shard]) == 0 {
+	} else if slices.Contains(catalog.Lacking(), shard) {
 		return Lack(fmt.Sprint("the backup has no finished copy of shard ", shard))
 	}
+	return catalog.lack(date)
+}
+
+func (c Catalog) lack(date stream.Date) error {
 	var spans []string
-	for _, s := range catalog.Spans() {
+	for _, s := range c.Spans() {
 		spans = append(spans, s.String())
 	}
 	lacking := FormatDate(date)
 	if date < 0 {
 		lacking = "its last writes, so choose a moment with --at"
 	}
-	return errors.Join(catalog.Damage(), Lack(fmt.Sprintf("the backup does not have %s; it has [%s]", lacking, strings.Join(spans[max(0, len(spans)-10):], ", "))))
+	return errors.Join(c.Damage(), Lack(fmt.Sprintf("the backup does not have %s; it has [%s]", lacking, strings.Join(spans[max(0, len(spans)-10):], ", "))))
 }
 
 // FormatDate writes a date as an operator would give it.
@@ -182,7 +192,7 @@ func (m *Moment) Fixed(ctx context.Context, shard topology.Shard, reading string
 	fixed := *m
 	fixed.generations = map[topology.Shard]*Generation{shard: g}
 	err := g.Load(ctx)
-	if g.End = end; err == nil {
+	if g.End.Date, g.End.Cursor = end.Date, end.Cursor; err == nil {
 		err = m.load(ctx, g.folder+copyName, &g.Copy)
 	}
 	return &fixed, g.explain(ctx, err)

@@ -47,15 +47,10 @@ func (a *Archive) Prune(ctx context.Context, shard topology.Shard, cutoff stream
 // LatestMoment is Catalog's Latest, for a fraction of the requests: it loads only the generations that have that date.
 // It takes the word of those in format 6, as every node would otherwise read every shard's log.
 func (a *Archive) LatestMoment(ctx context.Context) (stream.Date, error) {
-	c := make(Catalog, a.Shards)
-	err := inParallel(ctx, a.Shards, func(ctx context.Context, shard int) error {
-		all, err := a.skimmed(ctx, topology.Shard(shard))
-		c[shard] = finished(all)
-		return err
-	})
+	c, err := a.catalog(ctx, func(*Generation, context.Context) error { return nil })
 	for err == nil {
 		latest := c.Latest()
-		covering := slices.DeleteFunc(slices.Concat(c...), func(g *Generation) bool { return !g.Covers(latest) || g.Copy.Erasures == 0 })
+		covering := slices.DeleteFunc(c.All(), func(g *Generation) bool { return !g.Covers(latest) || g.Copy.Erasures == 0 })
 		err = inParallel(ctx, len(covering), func(ctx context.Context, i int) error { return covering[i].Load(ctx) })
 		if err == nil && !slices.ContainsFunc(covering, func(g *Generation) bool { return !g.Covers(latest) }) {
 			return latest, nil

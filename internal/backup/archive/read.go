@@ -142,7 +142,9 @@ type reading struct {
 }
 
 func (r *reading) chosen(name []byte) bool {
-	if len(r.names) == 0 {
+	if r.generation != nil && !r.audits && r.ShardOf(name) != r.generation.Shard {
+		return false
+	} else if len(r.names) == 0 {
 		return true
 	}
 	_, likely := slices.BinarySearch(r.ranks, rankOf(name))

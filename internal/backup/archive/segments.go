@@ -24,7 +24,7 @@ type segment struct {
 func (s *segment) Code(c *wire.Codec) {
 	c.Stamp()
 	wire.Slice(c, &s.Entries, math.MaxInt, (*stream.Entry).Code)
-	if (*stream.Watermark)(&s.End).Code(c); c.Since(receiptsFormat) {
+	if s.End.codeFields(c); c.Since(receiptsFormat) {
 		wire.Int(c, &s.After)
 	}
 }

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -31,12 +32,17 @@ func (m *Moment) CheckSends(ctx context.Context) error {
 	var mu sync.Mutex
 	var audit command.SendAudit
 	err := inParallel(ctx, len(shards), func(ctx context.Context, i int) error {
+		kept, _ := m.holders.SlotsOf(shards[i])
 		whole, err := m.eachLateEntry(ctx, shards[i], func(e *stream.Entry) {
+			effects := e.Effects
+			if m.generations[shards[i]].mayHaveSweptBy(e.Date) { // which settles no send
+				effects = store.AppendRange(nil, effects, kept, bytes.Clone)
+			}
 			mu.Lock()
 			defer mu.Unlock()
-			audit.Add(e.Effects, e.Date > m.Date)
+			audit.Add(effects, e.Date > m.Date)
 		})
-		if whole || err != nil {
+		if g := m.generations[shards[i]]; whole && (int(g.Shard) < m.Shards || g.sawOpening()) || err != nil {
 			return err
 		}
 		return m.Each(ctx, shards[i], func(p *Partition) error {

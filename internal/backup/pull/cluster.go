@@ -28,9 +28,14 @@ const datePatience = 20 * time.Second
 
 var errEarlyFormat = errors.New(`the cluster, or this gateway, is still in the format of v0.7.0 or older: see "homestead finish-upgrade"`)
 
+// ErrSplit ends the reading of a cluster that has got more shards since it was dialled.
+var ErrSplit = errors.New("the cluster's shards have been split")
+
 // A Layout is the reply to HS.ADMIN REPLICAS.
 type Layout struct {
 	archive.Origin
+	// Splits is how often the founding shards have been doubled.
+	Splits int `json:"splits,omitempty"`
 	// Date is the present one. If Undated, it is only that of the machine's own clock.
 	Date    time.Time `json:"date"`
 	Undated bool      `json:"undated,omitempty"`
@@ -49,8 +54,9 @@ type Node struct {
 // A Cluster is read through its nodes' client ports, by a user with the admin right.
 type Cluster struct {
 	archive.Origin
-	// Began is the cluster's date when it was dialled.
-	Began stream.Date
+	// Began is the cluster's date when it was dialled, and Splits is its Layout's then.
+	Began  stream.Date
+	Splits int
 
 	options        redis.Options
 	bytesPerSecond int64
@@ -81,7 +87,7 @@ func Dial(ctx context.Context, options redis.Options, bytesPerSecond int64) (*Cl
 	case layout.Format < wire.Floor:
 		err = errEarlyFormat
 	default:
-		c.Origin, c.layout, c.askedAt = layout.Origin, layout, time.Now()
+		c.Origin, c.Splits, c.layout, c.askedAt = layout.Origin, layout.Splits, layout, time.Now()
 		for _, n := range layout.Nodes {
 			if !c.Has(n.Region) {
 				c.members = append(c.members, n.Region)
@@ -152,7 +158,7 @@ func (c *Cluster) askLayout(ctx context.Context, addr string) (*Layout, error) {
 		return nil, err
 	}
 	layout := new(Layout)
-	if err := json.Unmarshal([]byte(reply), layout); err != nil || len(layout.Replicas) != layout.Shards {
+	if err := json.Unmarshal([]byte(reply), layout); err != nil || layout.Splits < 0 || len(layout.Replicas) != layout.Shards<<layout.Splits {
 		return nil, errors.New("its list of replicas is malformed")
 	}
 	return layout, nil
@@ -187,7 +193,7 @@ func (c *Cluster) Describe(ctx context.Context, regions int) archive.Origin {
 func (c *Cluster) askAround(ctx context.Context, regions int) {
 	defer func() { c.askedAt = time.Now() }()
 	for _, addr := range c.someAddrs() {
-		if layout, err := c.askLayout(ctx, addr); err == nil && layout.Same(&c.Origin) && len(layout.AllRegions()) >= regions {
+		if layout, err := c.askLayout(ctx, addr); err == nil && layout.Same(&c.Origin) && layout.Splits >= c.Splits && len(layout.AllRegions()) >= regions {
 			c.mu.Lock()
 			defer c.mu.Unlock()
 			c.layout = layout
@@ -202,6 +208,9 @@ func (c *Cluster) current() *Layout {
 	return c.layout
 }
 
+// AllShards lists those that it had when it was dialled.
+func (c *Cluster) AllShards() []topology.Shard { return c.Topology().ShardsAfter(c.Splits) }
+
 // Shard returns a new reader of a shard.
 func (c *Cluster) Shard(number topology.Shard) *Shard {
 	return NewShard(number, func(ctx context.Context, doubted bool) (replicas []Replica) {
@@ -213,7 +222,11 @@ func (c *Cluster) Shard(number topology.Shard) *Shard {
 			if n := layout.Nodes[i]; n.Addr != "" {
 				node := c.node(n.Addr)
 				replicas = append(replicas, Replica{Node: n, Pace: node.pace, Ask: func(ctx context.Context, r *stream.Request) (*stream.Response, error) {
-					return node.ask(ctx, c.Founding, r)
+					response, err := node.ask(ctx, c.Founding, r)
+					if err == nil && response.Splits > c.Splits && r.Op == stream.Read {
+						return nil, ErrSplit
+					}
+					return response, err
 				}})
 			}
 		}

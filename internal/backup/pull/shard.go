@@ -124,8 +124,8 @@ func (s *Shard) askAny(ctx context.Context, request stream.Request) (Replica, *s
 			break
 		}
 		response, err := s.ask(ctx, left[0], request, timeout)
-		if err == nil {
-			return left[0], response, nil
+		if err == nil || errors.Is(err, ErrSplit) {
+			return left[0], response, err
 		}
 		if tried[left[0].Node], first = true, cmp.Or(first, err); response == nil {
 			timeout = min(2*timeout, chunkTimeout)

@@ -7,7 +7,6 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
-	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/redis/event"
 	"github.com/homestead-db/homestead/internal/transfer/load"
 )
@@ -60,15 +59,15 @@ func (j *job) setFence(ctx context.Context, state event.Fence, wanted func(fence
 	return err
 }
 
-// raiseFence is readNoteOrRefuse once no client can write. It leaves the fence alone if all of some shards are done.
-func (j *job) raiseFence(ctx context.Context, all []topology.Shard) (map[string]string, error) {
+// raiseFence is readNoteOrRefuse once no client can write. It leaves the fence alone if all shards are done.
+func (j *job) raiseFence(ctx context.Context, foundingShards int) (map[string]string, error) {
 	again := j.raised
 	err := j.setFence(ctx, event.Raised, func(f fence) (bool, error) {
 		if again && !f.is(event.Raised) {
 			return false, errRevoked
 		}
 		note, err := j.readNoteOrRefuse(ctx)
-		if err != nil || len(undone(all, note)) == 0 {
+		if err != nil || allDone(note, foundingShards) {
 			return false, err
 		} else if written(note) && !f.is(event.Raised) {
 			if now, err := j.readFence(ctx); err != nil {

@@ -7,8 +7,6 @@ import (
 	"net"
 	"strings"
 	"testing"
-
-	"github.com/homestead-db/homestead/internal/base/topology"
 )
 
 func TestARunRaisesNoFenceAgainThatWasLifted(t *testing.T) {
@@ -21,7 +19,7 @@ func TestARunRaisesNoFenceAgainThatWasLifted(t *testing.T) {
 		}
 	})}
 	for _, want := range []error{nil, errRevoked} {
-		if _, err := j.raiseFence(t.Context(), []topology.Shard{0}); !errors.Is(err, want) {
+		if _, err := j.raiseFence(t.Context(), 1); !errors.Is(err, want) {
 			t.Errorf("it gives %v, want %v", err, want)
 		}
 	}

@@ -48,16 +48,19 @@ type plan struct {
 	nonce             uint64
 	// token is a session's from before the first write. v0.7.0 noted none.
 	token string
+	// newShards of the backup have slots at the moment.
+	newShards int
 }
 
-const planLayout = "%q %q %d %d %s"
+const planLayout = "%q %q %d %d %s %d"
 
 func (p plan) String() string {
-	return strings.TrimSpace(fmt.Sprintf(planLayout, p.cluster, p.founding, int64(p.at), p.nonce, p.token))
+	text := fmt.Sprintf(planLayout, p.cluster, p.founding, int64(p.at), p.nonce, p.token, p.newShards)
+	return strings.TrimSpace(strings.TrimSuffix(text, " 0")) // as earlier releases wrote it
 }
 
 func parsePlan(text string) (p plan, ok bool) {
-	_, _ = fmt.Sscanf(text, planLayout, &p.cluster, &p.founding, &p.at, &p.nonce, &p.token)
+	_, _ = fmt.Sscanf(text, planLayout, &p.cluster, &p.founding, &p.at, &p.nonce, &p.token, &p.newShards)
 	return p, p.String() == text
 }
 
@@ -69,7 +72,7 @@ func (j *job) requireWrites(ctx context.Context, p plan) error {
 		return nil
 	}
 	var probes []load.Command
-	for _, name := range load.KeysOfShards(NoteKey+":", j.cluster.Shards) {
+	for _, name := range load.KeysOfShards(NoteKey+":", len(j.cluster.AllShards())) {
 		probes = append(probes, load.Atomically(name, []any{"SESSION", p.token}, idleStep(name, nil)))
 	}
 	err := j.near.RunAll(ctx, probes)
@@ -176,7 +179,7 @@ func (j *job) agree(ctx context.Context, a *archive.Archive, note map[string]str
 		if err != nil {
 			return p, err
 		}
-		if p = (plan{a.Cluster, a.Founding, j.moment.Date, rand.Uint64(), fmt.Sprint(read[0])}); j.At == archive.Ends {
+		if p = (plan{a.Cluster, a.Founding, j.moment.Date, rand.Uint64(), fmt.Sprint(read[0]), j.moment.ShardCount() - a.Shards}); j.At == archive.Ends {
 			p.at = j.At
 		}
 		return p, nil
@@ -188,7 +191,11 @@ func (j *job) agree(ctx context.Context, a *archive.Archive, note map[string]str
 		return p, err
 	}
 	j.At = p.at
-	return p, j.open(ctx, a)
+	err := j.open(ctx, a)
+	if err == nil && j.moment.ShardCount() != a.Shards+p.newShards {
+		err = errors.New("the backup's shards have been split since this restore began, so begin again with a new cluster")
+	}
+	return p, err
 }
 
 func (j *job) restoreWhole(ctx context.Context, a *archive.Archive) error {
@@ -205,7 +212,7 @@ func (j *job) fillAll(ctx context.Context, a *archive.Archive) error {
 	if err := j.refuseUsed(ctx, a); err != nil {
 		return err
 	}
-	note, err := j.raiseFence(ctx, a.AllShards())
+	note, err := j.raiseFence(ctx, a.Shards)
 	if err != nil {
 		return err
 	}
@@ -213,10 +220,7 @@ func (j *job) fillAll(ctx context.Context, a *archive.Archive) error {
 	if err != nil {
 		return err
 	}
-	if len(j.Shards) == 0 {
-		j.Shards = a.AllShards()
-	}
-	if shards := undone(j.Shards, note); !j.SkipVerify {
+	if shards := undone(j.share(), note); !j.SkipVerify {
 		if err := j.verify(ctx, shards, func(*archive.Partition) {}); err != nil {
 			return err
 		}
@@ -233,21 +237,21 @@ func (j *job) fillAll(ctx context.Context, a *archive.Archive) error {
 	var left int
 	j.resumable = true
 	err = j.signedIn(ctx, p, func(ctx context.Context) error {
-		if _, err := j.raiseFence(ctx, a.AllShards()); err != nil { // which no run that fails will lift from here on
+		if _, err := j.raiseFence(ctx, a.Shards); err != nil { // which no run that fails will lift from here on
 			return err
 		}
-		err := j.pass(ctx, "restoring", undone(j.Shards, note), func(ctx context.Context, shard topology.Shard) error {
+		err := j.pass(ctx, "restoring", undone(j.share(), note), func(ctx context.Context, shard topology.Shard) error {
 			return j.fill(ctx, shard, p.nonce)
 		})
 		if err == nil {
 			note, err = j.readNote(ctx)
 		}
-		if left = len(undone(a.AllShards(), note)); err == nil && note[planField] == "" {
+		if left = len(undone(j.moment.ShardsRead(), note)); err == nil && note[planField] == "" {
 			return errRevoked
 		} else if err != nil || left > 0 {
 			return err
 		}
-		return j.inParallel(ctx, a.AllShards(), j.repeatErasures)
+		return j.inParallel(ctx, j.moment.ShardsRead(), j.repeatErasures)
 	})
 	if err == nil {
 		note, err = j.readNote(ctx)
@@ -286,6 +290,23 @@ func (j *job) signedIn(ctx context.Context, p plan, write func(context.Context) 
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), signOutTime)
 	defer cancel()
 	return cmp.Or(err, j.signOut(ctx, field, entry))
+}
+
+// share returns the shards that this run is to do. Those that a later split made have nothing.
+func (j *job) share() []topology.Shard {
+	return slices.DeleteFunc(j.moment.ShardsRead(), func(s topology.Shard) bool { return len(j.Shards) > 0 && !slices.Contains(j.Shards, s) })
+}
+
+// allDone reports whether a note has every shard of its plan as done.
+func allDone(note map[string]string, founding int) bool {
+	p, _ := parsePlan(note[planField])
+	left := founding + p.newShards
+	for _, state := range note {
+		if state == shardDone {
+			left--
+		}
+	}
+	return left <= 0
 }
 
 func fieldOf(shard topology.Shard) string { return strconv.Itoa(int(shard)) }

@@ -125,6 +125,18 @@ func (c *Cluster) ParentOf(shard Shard) Shard {
 	return shard % Shard(c.Shards<<max(c.SplitOf(shard)-1, 0))
 }
 
+// CanHave reports whether some number of doublings would make a shard.
+func (c *Cluster) CanHave(shard Shard) bool { return c.Shards<<c.SplitOf(shard) <= Slots }
+
+// ShardsAfter lists all that there are after some doublings.
+func (c *Cluster) ShardsAfter(splits int) []Shard {
+	all := make([]Shard, c.Shards<<splits)
+	for i := range all {
+		all[i] = Shard(i)
+	}
+	return all
+}
+
 // FounderOf returns the founding shard that a slot was first in.
 func (c *Cluster) FounderOf(slot Slot) Shard { return Shard(rangeOf(slot, c.Shards)) }
 

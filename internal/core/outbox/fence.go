@@ -19,6 +19,8 @@ import (
 
 const errFenceUsage Refusal = "ERR HS.FENCE takes nothing, ON version, OFF [version], or LEFTOVERS"
 
+const errSplitting Refusal = "ERR the shards are being split, and a whole restore must wait for that: see `homestead shards`"
+
 // Fence carries out HS.FENCE, as Run does HS.FEED. Without words, it replies with the fence's state and version.
 func (a Admin) Fence(words [][]byte) (reply []byte, _ error) {
 	if len(words) == 0 {
@@ -29,7 +31,9 @@ func (a Admin) Fence(words [][]byte) (reply []byte, _ error) {
 	if _, malformed := strconv.ParseUint(string(words[len(words)-1]), 10, 64); op == "" || len(words) > 2 || malformed != nil && (op == event.Raise || len(words) > 1) {
 		return nil, errFenceUsage
 	}
-	if len(words) == 1 {
+	if op == event.Raise && len(a.Cluster.Map().Shards()) < a.Cluster.ShardCount() {
+		return nil, errSplitting
+	} else if len(words) == 1 {
 		return resp.AppendSimple(nil, "OK"), a.giveUpRestore()
 	}
 	return resp.AppendSimple(nil, "OK"), a.setFence(op, words[1])

@@ -110,6 +110,8 @@ func (s *Server) unfit(forEvents bool) string {
 		return "a lane has yet to get an owner" // until then, replicas may leave out some of its writes
 	} else if splits := s.replica.Splits(); !splits.Known || !forEvents && splits.Progress().Stage < split.Following {
 		return "the shard is new, and has yet to get its data, or the replica has just started"
+	} else if !forEvents && splits.DoubtfulFrom() < topology.Slots { // so a backup could not tell that some slots are elsewhere
+		return "the shard has lost data, and has yet to hear from one that was split from it"
 	}
 	return ""
 }

@@ -4,6 +4,7 @@ package export
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -38,6 +39,12 @@ type Options struct {
 // Run writes the shards that the output lacks, and finishes that.
 func Run(ctx context.Context, o Options, output *Output) error {
 	m := o.Moment
+	if output.done.Shards > 0 && cmp.Or(output.done.Of, m.Shards) != m.ShardCount() {
+		_, _ = fmt.Fprintln(o.Log, "The backup's shards have been split since, so it begins again.")
+		if err := output.rewind(); err != nil {
+			return err
+		}
+	}
 	if digest, err := digestErasures(ctx, m, m.ShardsRead()[:output.done.Shards]...); err != nil {
 		return err
 	} else if digest != output.done.Erasures {
@@ -47,8 +54,9 @@ func Run(ctx context.Context, o Options, output *Output) error {
 		}
 	}
 	shards := m.ShardsRead()[output.done.Shards:]
+	output.done.Of = m.ShardCount()
 	lacking := slices.DeleteFunc(slices.Clone(o.Expected), func(name []byte) bool {
-		return !slices.Contains(shards, m.Topology().ShardOf(partition.Slot(name)))
+		return !slices.Contains(shards, m.ShardOf(name))
 	})
 	total, err := m.Bytes(ctx, shards)
 	if err != nil {

@@ -31,6 +31,8 @@ type state struct {
 	Shards int         `json:"shards"`
 	Keys   int64       `json:"keys"`
 	Bytes  int64       `json:"bytes"`
+	// Of is the moment's ShardCount. v0.8.0 noted none.
+	Of int `json:"of,omitempty"`
 	// Erasures is a digest of those that the backup had in these shards, before they were written.
 	Erasures uint64 `json:"erasures"`
 	// Partial are the partitions that were left out, as they were being restored.

@@ -46,7 +46,7 @@ func newBackup(t *testing.T) backup {
 	ctx := t.Context()
 	a := surely(archive.Create(ctx, new(buckettest.Memory), nil, archive.Origin{Cluster: "c", Regions: []string{"west"}, Shards: 2, Format: wire.Newest}))
 	var generations []*archive.Generation
-	for _, shard := range a.AllShards() {
+	for _, shard := range a.Topology().ShardsAfter(0) {
 		g := a.NewGeneration(shard, 1, stream.Cursor{})
 		generations = append(generations, surely(g, g.Finish(ctx, surely(g.NewCopyWriter(nil).Close(ctx)))))
 	}

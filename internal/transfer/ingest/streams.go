@@ -41,7 +41,7 @@ func startStreams(ctx context.Context, source *load.Server, notice func(key stri
 	if err != nil {
 		return nil, fmt.Errorf("following a Homestead needs a user with the admin right: %w", err)
 	}
-	s := &streams{source: source, cluster: cluster, complete: make([]atomic.Int64, cluster.Shards)}
+	s := &streams{source: source, cluster: cluster, complete: make([]atomic.Int64, len(cluster.AllShards()))}
 	s.ctx, s.lose = context.WithCancelCause(ctx)
 	for _, number := range cluster.AllShards() {
 		shard := cluster.Shard(number)
@@ -81,7 +81,7 @@ func (s *streams) read(shard *pull.Shard, cursor stream.Cursor, notice func(stri
 			_ = shard.Keep(s.ctx, stream.Hold{Reader: reader, After: cursor.Positions(), For: time.Minute}) // or else there may be a gap
 		}
 		answer, err := shard.Read(s.ctx, cursor)
-		if errors.Is(err, pull.ErrGap) {
+		if errors.Is(err, pull.ErrGap) || errors.Is(err, pull.ErrSplit) {
 			return err
 		} else if err == nil {
 			for _, e := range answer.Entries {
