@@ -13,6 +13,9 @@ const (
 	// reader is the name of the hold on the parent's log. It outlasts a change of mover.
 	reader                 = "split"
 	holdInterval, holdTime = time.Second, 30 * time.Second
+	// A mover that reads a snapshot takes a step every noteInterval, even with nothing to copy. The next
+	// starts the copy again after silentTime without one.
+	noteInterval, silentTime = 500 * time.Millisecond, 3 * time.Second
 )
 
 // source is the job's reading of the parent's stream.
@@ -22,13 +25,18 @@ type source struct {
 	// serial is the child's once it has all before place. Any other shows that a step was not taken.
 	serial uint64
 	holdAt time.Duration
-	// Between base, which is the child's cursor, and cursor, the parent has nothing for it. caughtUp says that no more followed.
-	base, cursor stream.Cursor
-	caughtUp     bool
+	// Between base, which is the child's cursor, and cursor, the parent has nothing for it. The last read said that
+	// more followed, or else that it had caughtUp.
+	base, cursor   stream.Cursor
+	more, caughtUp bool
+	// Another mover's copy has been at some serial since otherAt.
+	other   uint64
+	otherAt time.Duration
 }
 
 func (j *job) ask(r stream.Request, then func(*stream.Response)) {
 	end := j.begin()
+	r.ForMover = true
 	j.replica.Stream().Serve(&r, func(response *stream.Response) {
 		if response.Failure != 0 {
 			j.wait(response.Cause)
@@ -47,7 +55,7 @@ func (j *job) holdLog(now time.Duration) {
 	if a := j.arrival; a != nil && j.child != j.Shard && (a.Stage == split.Copying || a.Stage == split.Following) && now >= j.source.holdAt {
 		j.source.holdAt = now + holdInterval
 		hold := stream.Hold{Reader: reader, After: (*stream.Cursor)(&a.Cursor).Positions(), For: holdTime}
-		j.replica.Stream().Serve(&stream.Request{Op: stream.Keep, Hold: hold}, func(*stream.Response) {})
+		j.replica.Stream().Serve(&stream.Request{Op: stream.Keep, Hold: hold, ForMover: true}, func(*stream.Response) {})
 	}
 }
 
@@ -62,6 +70,8 @@ func (j *job) copyOn(a split.Arrival) {
 	switch s := &j.source; {
 	case a.Stage == split.Following:
 		j.follow(a)
+	case a.Stage == split.Empty && !j.hasTurn():
+		j.movedAt, j.retryAt = j.env.Now(), j.env.Now()+latePause
 	case a.Stage == split.Empty:
 		j.closeSnapshot()
 		j.ask(stream.Request{Op: stream.Open}, func(r *stream.Response) {
@@ -70,11 +80,69 @@ func (j *job) copyOn(a split.Arrival) {
 				j.fill(a, split.Copying, nil)
 			}
 		})
-	case s.snapshot == 0 || a.Author != j.name || a.Serial != s.serial:
-		j.startAgain(a)
+	case j.continues(a):
+		j.copyChunk(a)
+	case a.Author != j.name && j.stillCopies(a):
+		j.arrival, j.retryAt = nil, j.env.Now()+noteInterval
 	default:
-		j.ask(stream.Request{Op: stream.Chunk, Snapshot: s.snapshot, Place: s.place, MaxBytes: j.stepBytes}, func(r *stream.Response) { j.takeChunk(a, r) })
+		j.startAgain(a)
 	}
+}
+
+// hasTurn reports whether few enough of the split's earlier shards are still to be filled. So the links,
+// and the disks, take the copies of a few shards at a time.
+func (j *job) hasTurn() bool {
+	const fewest, share = 4, 16
+	holders, first := j.Cluster.Map(), j.child-j.Cluster.ParentOf(j.child)
+	turns := max(fewest, int(first)/share)
+	for shard := first; shard < j.child; shard++ {
+		if _, filled := holders.SlotsOf(shard); !filled {
+			turns--
+		}
+	}
+	return turns > 0
+}
+
+// continues reports whether the child has all of the job's snapshot that has been read.
+func (j *job) continues(a split.Arrival) bool {
+	return a.Stage == split.Copying && j.source.snapshot != 0 && a.Author == j.name && a.Serial == j.source.serial
+}
+
+// hasSnapshot reports whether the job has a part of one that the child may lack.
+func (j *job) hasSnapshot() bool {
+	return j.source.snapshot != 0 || j.window.busy() && j.arrival.Stage == split.Copying
+}
+
+// finishSnapshot is all that a mover does once it has lost its lead.
+func (j *job) finishSnapshot() {
+	if a := j.arrival; a != nil && j.continues(*a) {
+		j.copyChunk(*a)
+	} else {
+		j.closeSnapshot()
+	}
+}
+
+// stillCopies reports whether another mover has taken a step lately.
+func (j *job) stillCopies(a split.Arrival) bool {
+	s := &j.source
+	if s.otherAt == 0 || a.Serial != s.other {
+		s.other, s.otherAt = a.Serial, j.env.Now()
+	}
+	return j.env.Now()-s.otherAt < silentTime
+}
+
+// copyAhead adds a step behind those that are under way, unless the next one depends on how they end.
+func (j *job) copyAhead(a split.Arrival) {
+	if s := &j.source; j.continues(a) {
+		j.copyChunk(a)
+	} else if a.Stage == split.Following && s.more && s.cursor == stream.Cursor(a.Cursor) {
+		j.copyEntries(a)
+	}
+}
+
+func (j *job) copyChunk(a split.Arrival) {
+	request := stream.Request{Op: stream.Chunk, Snapshot: j.source.snapshot, Place: j.source.place, MaxBytes: j.stepBytes}
+	j.ask(request, func(r *stream.Response) { j.takeChunk(a, r) })
 }
 
 func (j *job) startAgain(a split.Arrival) {
@@ -93,7 +161,7 @@ func (j *job) takeChunk(a split.Arrival, r *stream.Response) {
 	case len(r.Place) == 0:
 		j.closeSnapshot()
 		j.fill(a, split.Following, r.Effects)
-	case len(r.Effects) == 0:
+	case len(r.Effects) == 0 && j.env.Now()-j.movedAt < noteInterval:
 		s.place = r.Place
 	default:
 		s.place, s.serial = r.Place, a.Serial+1
@@ -121,6 +189,11 @@ func (j *job) follow(a split.Arrival) {
 		j.approach(a)
 		return
 	}
+	j.copyEntries(a)
+}
+
+func (j *job) copyEntries(a split.Arrival) {
+	s := &j.source
 	j.ask(stream.Request{Op: stream.Read, Cursor: s.cursor, MaxBytes: 2 * j.stepBytes}, func(r *stream.Response) {
 		if r.Failure == stream.Unavailable {
 			return
@@ -129,7 +202,7 @@ func (j *job) follow(a split.Arrival) {
 			return
 		}
 		// The cursor is stored now and then in any case, so that the parent can let go of its log.
-		if s.cursor, s.caughtUp = r.Cursor, !r.More; len(r.Effects) > 0 || s.cursor.Count() > s.base.Count()+uint64(j.stepBytes>>10) {
+		if s.cursor, s.caughtUp, s.more = r.Cursor, !r.More, r.More; len(r.Effects) > 0 || s.cursor.Count() > s.base.Count()+uint64(j.stepBytes>>10) {
 			a.Cursor = event.Cursor(r.Cursor)
 			j.fill(a, split.Following, r.Effects)
 		}

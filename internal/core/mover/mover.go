@@ -7,7 +7,7 @@
 //
 // Every replica has a mover, and the one that owns the shard's mover lane is at work. It takes steps by ordinary
 // calls, each of which may be repeated or come late: see package split. So it needs no fence, and keeps nothing that
-// the next cannot find in the two shards, but for its snapshot.
+// the next cannot find in the two shards, but for its snapshot. So one that has lost its lead finishes that first.
 package mover
 
 import (
@@ -118,6 +118,7 @@ type job struct {
 	unstarted bool
 
 	arrival *split.Arrival // the child's as last heard, or nil
+	window  window
 	source  source
 	cutover cutover
 	sweep   *sweep
@@ -145,7 +146,9 @@ func (m *Mover) Tick(now time.Duration) {
 // due returns the child that this replica is to work for, if any.
 func (m *Mover) due() (topology.Shard, bool) {
 	onDuty, goal := m.replica.Owns(m.lane), split.Begun
-	if !m.Known || !m.ownsALane() {
+	if j := m.job; j != nil && !onDuty && j.hasSnapshot() {
+		return j.child, true
+	} else if !m.Known || !m.ownsALane() {
 		return 0, false
 	} else if m.Progress().Stage < split.Open {
 		return m.Shard, onDuty && m.replica.Unfit() == ""
@@ -200,10 +203,14 @@ func (j *job) advance() {
 	j.holdLog(now)
 	switch {
 	case j.underWay > 0 || now < j.retryAt:
+	case j.window.busy():
+		j.tendWindow()
 	case len(j.rounds) > 0:
 		j.sendRound()
 	case j.child == j.Shard:
 		j.receive(now)
+	case !j.replica.Owns(j.lane) && j.source.snapshot != 0:
+		j.finishSnapshot()
 	case !j.replica.Owns(j.lane):
 		j.assist(now)
 	default:
@@ -285,15 +292,6 @@ func (j *job) inEveryLane(shard topology.Shard, s split.Step) (calls []*call.Cal
 		calls = append(calls, s.Call(j.Cluster, shard, lane.ID(id)))
 	}
 	return calls
-}
-
-// fill takes the step after some state of the child. That does nothing if the child has gone on meanwhile.
-func (j *job) fill(from split.Arrival, stage split.Stage, effects []byte) {
-	if stage != from.Stage {
-		j.logger.Info("a new shard is "+stage.String(), "new_shard", j.child)
-	}
-	from.Serial, from.Author, from.Stage = from.Serial+1, j.name, stage
-	j.take(j.child, split.Step{Op: split.Fill, Arrival: from, Effects: effects})
 }
 
 // published reports whether the child is known to have been filled.

@@ -10,6 +10,9 @@ import (
 	"github.com/homestead-db/homestead/internal/storage/store"
 )
 
+// sweptChunks are read for one step at most.
+const sweptChunks = 256
+
 // A sweep deletes all that the replica has of the job's slots. Nothing else writes there by then.
 type sweep struct {
 	data  *store.Snapshot
@@ -31,19 +34,25 @@ func (j *job) sweepOn(remove func(deletions []byte), ended func()) {
 		ended()
 		return
 	}
-	var deletions, next []byte
+	var deletions []byte
 	var err error
 	s, parent, end := j.sweep, j.child != j.Shard, j.begin()
+	place, last, stepBytes := s.place, false, j.stepBytes
+	if parent {
+		stepBytes /= 8 // as users' writes wait behind it in the lane
+	}
 	j.env.Background(func() {
-		var chunk []byte
-		chunk, next, err = s.data.Chunk(s.place, j.stepBytes)
-		deletions = undo(chunk, j.slots, parent, date.Latest)
+		for chunks := 0; chunks < sweptChunks && len(deletions) < stepBytes && !last && err == nil; chunks++ {
+			var chunk []byte
+			chunk, place, err = s.data.Chunk(place, stepBytes)
+			deletions, last = append(deletions, undo(chunk, j.slots, parent, date.Latest)...), len(place) == 0
+		}
 	}, func() {
 		end(func() {
 			if err != nil {
 				j.endSweep()
 				j.wait(err.Error())
-			} else if s.place, s.ended = next, len(next) == 0; len(deletions) > 0 {
+			} else if s.place, s.ended = place, last; len(deletions) > 0 {
 				remove(deletions)
 			}
 		})

@@ -54,7 +54,7 @@ const (
 )
 
 func (s Stage) String() string {
-	return [...]string{"starting", "starting again", "copying", "catching up", "switching", "about to serve", "serving", "cleaning up", "done"}[s]
+	return [...]string{"waiting", "starting again", "copying", "catching up", "switching", "about to serve", "serving", "cleaning up", "done"}[s]
 }
 
 // Progress is what the directory knows of an Arrival.

@@ -105,8 +105,9 @@ type Request struct {
 	Cursor   Cursor
 	MaxBytes int
 	Hold     Hold
-	// ForEvents says that the reader is the replica's own relay, which takes no effects, and so may read a new shard's copy. It is not encoded.
-	ForEvents bool
+	// ForEvents says that the reader is the replica's own relay, which takes no effects, and so may read a new shard's copy. ForMover
+	// says that it is the mover. Neither is encoded.
+	ForEvents, ForMover bool
 }
 
 // Code implements wire.Value.

@@ -90,6 +90,8 @@ func (s *Server) Serve(r *Request, done func(*Response)) {
 		s.chunk(r, respond)
 	case cause != "":
 		respond(failure(Unavailable, cause))
+	case !r.ForEvents && !r.ForMover && s.replica.Splits().DoubtfulFrom() < topology.Slots: // so a backup could not tell that some slots are elsewhere
+		respond(failure(Unavailable, "the shard has lost data, and has yet to hear from one that was split from it"))
 	case r.Op == Open:
 		respond(s.open())
 	case r.Op == Read:
@@ -110,8 +112,6 @@ func (s *Server) unfit(forEvents bool) string {
 		return "a lane has yet to get an owner" // until then, replicas may leave out some of its writes
 	} else if splits := s.replica.Splits(); !splits.Known || !forEvents && splits.Progress().Stage < split.Following {
 		return "the shard is new, and has yet to get its data, or the replica has just started"
-	} else if !forEvents && splits.DoubtfulFrom() < topology.Slots { // so a backup could not tell that some slots are elsewhere
-		return "the shard has lost data, and has yet to hear from one that was split from it"
 	}
 	return ""
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/core/cell"
 	"github.com/homestead-db/homestead/internal/core/directory"
+	"github.com/homestead-db/homestead/internal/core/host"
 	"github.com/homestead-db/homestead/internal/core/split"
 	"github.com/homestead-db/homestead/internal/core/stream"
 	"github.com/homestead-db/homestead/internal/lab/history"
@@ -232,7 +233,7 @@ func (w *world) holdersOf(shard topology.Shard) []*process {
 func (w *world) awaitBackup() (release func()) {
 	return w.repeatedly(func() {
 		for _, p := range w.nodes() {
-			for _, c := range slices.DeleteFunc(slices.Clone(p.cells()), func(c *cell.Cell) bool { return c.Shard() != 0 }) {
+			for _, c := range slices.DeleteFunc(slices.Clone(p.cells()), func(c *cell.Cell) bool { return int(c.Shard()) >= w.cluster.Shards }) {
 				c.Stream().Receive(p.node.ID, &stream.Hold{Reader: "backup", For: second, Complete: 1})
 			}
 		}
@@ -368,6 +369,76 @@ func TestANewShardStartsThoughItsMoversRegionWasDeclaredLost(t *testing.T) {
 		w.run(second)
 		w.expectSeen("an operator has declared a region lost")
 		heal()
+		w.await(recoveryTime, w.unsplit)
+	})
+}
+
+// stockChild gives a new shard so much to copy that it takes many steps.
+func (w *world) stockChild(to topology.Shard, users int) {
+	for i := 0; users > 0; i++ {
+		if name := w.homed(usWest, fmt.Sprint("stocked", i)); w.cluster.SlotsOf(to).Has(partition.Slot([]byte(name))) {
+			w.must(w.send(w.gateway(usWest), &request{Op: history.Op{Kind: history.Write, Partition: name, ID: w.nextWrite()}, ballast: 8 << 10}))
+			users--
+		}
+	}
+}
+
+func copyingLayout() layout {
+	l := splittingLayout()
+	l.limits.RelayBytes = 256 << 10 // for the smallest steps
+	return l
+}
+
+func TestACopyTakesManyStepsInEachRoundTrip(t *testing.T) {
+	t.Parallel()
+	playOn(t, copyingLayout(), 1, func(w *world) {
+		const users = 200 // each of which takes a step
+		w.stockChild(1, users)
+		w.makeAllRoom()
+		w.double()
+		w.until("the copy", func() bool { return w.coverage["a new shard is copying"] > 0 })
+		began := w.now
+		w.until("its end", func() bool { return reached(w.nodesIn(usWest), split.Following) })
+		w.expect(w.now-began < users/8*w.cluster.RTT[usWest][usEast], "the copy took %v", w.now-began)
+		w.await(recoveryTime, w.unsplit)
+	})
+}
+
+func TestACopyStartsAgainOnlyIfItsNodeDies(t *testing.T) {
+	t.Parallel()
+	for _, dies := range []bool{false, true} {
+		playOn(t, copyingLayout(), 1, func(w *world) {
+			w.stockChild(1, 400)
+			w.makeAllRoom()
+			w.double()
+			w.until("the copy", func() bool { return reached(w.nodesIn(usWest), split.Copying) })
+			mover := w.leaderOfShard(0, usWest)
+			if dies {
+				defer w.kill(mover)()
+			} else {
+				mover.life.deliver(host.Exclusive(mover.cells()[0].Group().Resign))
+			}
+			w.until("the next mover", func() bool {
+				return slices.ContainsFunc(others(w.nodesIn(usWest), mover), func(p *process) bool { return p.cells()[0].Announcement() != nil })
+			})
+			w.expect(w.coverage["a new shard is catching up"] == 0, "the copy has ended too soon")
+			w.await(recoveryTime, w.unsplit)
+			w.expect(w.coverage["a new shard is starting again"] > 0 == dies, "the copy started again %d times", w.coverage["a new shard is starting again"])
+		})
+	}
+}
+
+func TestOnlyAFewShardsAreCopiedAtOnce(t *testing.T) {
+	t.Parallel()
+	l := splittingLayout()
+	l.shards = 7
+	playOn(t, l, 1, func(w *world) {
+		w.makeAllRoom()
+		release := w.awaitBackup()
+		w.double()
+		w.run(20 * second)
+		w.expect(w.coverage["a new shard is copying"] == 4, "%d copies have begun", w.coverage["a new shard is copying"])
+		release()
 		w.await(recoveryTime, w.unsplit)
 	})
 }
