@@ -87,7 +87,7 @@ with tempfile.TemporaryDirectory() as bucket, real(tls=True, shards=3) as c:
     for i in range(8):
         insist(c, "west-1", "SET", f"large{i}", LARGE)
         insist(c, "west-1", "HS.DO", f"gone{i}", "ONCE", 1, "RUN", 3, "SET", f"gone{i}", secret + os.urandom(900).hex(), 2, "GET", f"gone{i}")
-    follower = launch(c, "backup", "create", "--follow", "--to", f"file://{bucket}", "--addr", c.addr("door"))
+    follower = launch(c, "backup", "create", "--follow", "--no-encrypt", "--to", folder_bucket(bucket), "--addr", c.addr("door"))
     threads = [threading.Thread(target=work, args=(c,)) for work in (record, kill, pay, probe)]
     for thread in threads:
         thread.start()

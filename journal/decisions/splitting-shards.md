@@ -1,0 +1,103 @@
+# Splitting shards
+
+## The problem
+
+A cluster kept the shards that it was founded with. Past one node for every two shards, more nodes did not help, and the only way on was an import into a new cluster. That stops the writes, and loses tokens, `ONCE` ids and pins.
+
+## The design
+
+Of n shards, shard s gives the upper half of its slots to shard s+n. No number or first slot changes, so logs, marks, tokens and feeds' cursors stay as they are, and a shard's store keeps its bounds.
+
+The *mover* runs where one fixed lane of the parent is owned. Each of its steps is a write to a record in a lane's own partition, so every kind of copy and recovery carries the state with no new code.
+
+| Step | Stored in | What makes a repeat harmless |
+|---|---|---|
+| Start the child empty | The parent, afterwards | It is never done again once that is stored |
+| Copy a snapshot, and then entries | The child, with the effects | Each names the serial number that it follows |
+| Close the range | Each of the parent's lanes | It only rises |
+| Name the end of the copy, as a handoff is named | Each of the child's lanes | It changes no data. The child then stores that it is done. |
+| Open, 1.24 s after the last close | The child | The serial number |
+| Release the child's changes to feeds | The child, once they have the parent's | The serial number |
+| Delete the old copy | The parent | Deletions |
+
+## The model
+
+`lab/model/splitting` has thirteen rules. Without any one of eleven it loses a write or repeats one. Without the wait it serves an old read, and without the link a replica applies a write before the copy. The small budgets take 3.0 million states. One budget with every fault at once had not ended at 13 GB, so `-large` has a handoff, a takeover, a lost region and old disks, in 6.1 million when it was first run. It lets only an operator's order take final entries, and leaves merges, feeds and backups to tests.
+
+## Options
+
+Only the chosen ones were built.
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| What moves? | Half of each shard | Two new shards for each old one would make closing and deleting a matter of whole cells, but copy twice as much. Splitting a cell in place forks four lanes and four Raft groups. |
+| Where is the number of shards? | In the directory, as the number of cells in a record | In the cluster's file it would need copying to every host, and would change the handshake, the folders' identity and the backups' keys |
+| How does a process get larger tables? | It restarts in place, as for a new region | Spare room in every process costs every cluster open stores and a slower `ShardOf` |
+| How do reads stop? | The view has the end of the served slots, and is void once that changes | A mark in each slot's data is a second lookup in every read |
+| Sessions | A call is tied to the shard whose positions it carries, and the wait makes older tokens moot | Translating positions needs a table for ever. Without the tie, a map that changes in mid-call gives `BADTOKEN`. |
+| Requests during the switch | Refused | Holding them would hide most of the 1.5 s, but fills the windows that the parent's other half needs, and a session's call would have to be opened again |
+| Who deletes the old copy? | The mover's lane | Each lane deleting its own must give up headers in two steps, with a handoff for every user |
+| Two orders at once | A split claims its number among the orders about regions | That also lets `HS.FEED` find out that it has missed some shards |
+
+**Merges** assume that only a partition's own lane writes it, and the mover's lane breaks that twice. Forbidding merges meanwhile could leave a cell with no way to catch up. Instead a partition counts as the mover lane's while either copy of the child is unfilled, and once both copies of the parent have its lane's close. Each side can tell that from its own records and the other's positions.
+
+**Backups** take a range from the child if that was open at the moment, and otherwise from the parent. Two small objects hold the dates. A child can be read only once it has the whole snapshot, as a snapshot's pieces mix partitions and a backup's log must not. If the backup began only at the opening, the moments until its first copy would be lost. So the mover waits for it.
+
+**Erasures** in the child never reach the parent's files. So the parent voids the replies of the `ONCE` ids that it gave away, which it cannot delete, and then purges as after an erasure.
+
+A child's lanes begin at low epochs and positions. So `HS.HOME` counts each split as a move in the epoch, and the date of a `WATCH` names the split.
+
+## What went wrong
+
+- The first rule for merges forgot a copy that has a lane's close but not the handoff into that lane. Both sides would have dropped the partition. Working through the cases found it.
+- The test of merges found that pages whose key had been deleted first were dropped, so that replicas' digests differed.
+- The simulated operator followed the status's advice, and ran `start-empty` on new shards. That dates a loss of data, which gives feeds a gap and refuses older tokens. A shard that is not open no longer gives that advice.
+- The purge was first ordered by a tombstone that was put and deleted in one entry. `operator/shards_double.py` then found erased users' `ONCE` replies in the parents' files. Only a tombstone that a checkpoint saves makes a purge due.
+- The audit of key counts failed once, between two lanes' closes. Nobody can be told the count then, so it now passes over that state.
+
+## What a second reading found
+
+Reading found all of these. Fault runs had passed with them.
+
+| Fault | Fix |
+|---|---|
+| Only the child told a backup of its opening. If the child's follower had stalled, `--at end` took the range from the parent, after its deletion: half of the users were missing, with no error. After two splits, an export of one user could miss them in the same way, as it follows only that user's shards. | The parent stores the date with its first deletion, and reports it too. |
+| A restore or an export that resumed counted its place in a list of shards, which a split had changed meanwhile. | Both note the length of the list. The export starts again, and the restore refuses. |
+| A child that an operator started empty opened at once, and the parent then deleted its whole copy. | The child asks the parent, and is filled again unless that has begun to delete. The parent asks the child before it begins. |
+| A parent that was started empty served the range again, to any process with an old map. | A replica also stops at the end that its own process's map gives. |
+| `DBSIZE` could be short by half, if the map changed between its choice of shards and its calls. | The calls are tied to their shards. |
+| A restore's check that a node is of the same cluster passed if that had fewer splits. | The stray condition is gone. |
+| Nodes took the order without room on their disks, and with a gateway of v0.6.0, which would refuse half of the keys for good. | Each node checks before it makes room, and afterwards refuses such gateways. |
+| A range was refused for 3.1 s under kills. | See below. |
+
+One of 320 further seeds never finished. The mover's region had been declared lost just as the child was made, and had come back. Another of the child's cells ignored it until the child had started, and the order to start went only to the mover's own region. After 5 s the parent's leaders in the other regions now give it too, each after a strong read has shown that the child has no history.
+
+Killing the mover at each 200 ms of the switch, in the simulation, gave up to 3.12 s. The next mover counted the staleness bound from its own start. Every replica now notes when it applied the last close, which gave 2.22 s. Storing that the lanes are linked saves the next mover two rounds to every region, and gave 1.94 s. The wait itself could go if every cell confirmed the close, but a cell's next leader may have applied less than the one that answered. That was not tried.
+
+## Measurements
+
+All nodes ran on three cores of one busy host. `verify` checked every answer, and found nothing lost or wrong.
+
+| Run | Longest that a moving key was refused | From the order to the end |
+|---|--:|--:|
+| The simulation, with a mover in each of four regions | 1.52 s | |
+| `TestShardsDoubleUnderLoad`: four regions at their distances, 3 shards to 6, 200 users | 1.54 s | 13 s |
+| The same with 6,000 users, or 30 MB | 1.60 s | 21 s |
+| `operator/shards_double.py --control`: three regions with TLS, 3 shards to 6 to 12 | 1.71 s | |
+| The same twice, with a node killed every 3 s of each move | 3.13 s and 1.34 s | |
+
+Of the 13 s, 4.5 were the wait for the backup, and 4 the time for which the parent keeps its copy. In the run with 30 MB, keys that did not move went up to 0.7 s without a write, against 0.24 s in the small one. Nothing larger has been split.
+
+A plain read has one more comparison, and a write three. A read with a token that another node answers is a byte longer. That has not been timed.
+
+Over 200 further seeds that all split found no loss and no wrong answer.
+
+## What is left
+
+- In a shard that has ever lost data, a replica that restarts after the order refuses the moving half until the child has started. It cannot tell [which came first](../bugs/folders/splits-after-a-loss.md#the-second-fix).
+- A snapshot that is interrupted starts again, so a large shard needs its leader to stay for the copy. Resuming needs snapshots that can be read by slot, and history comes in the order of its files.
+- One step is under way at a time, so a range that is written faster than about 8 MB a second never catches up. It is then never closed either.
+- All shards copy at once, and so need half of the data's room again. Deleting reads the parent's whole snapshot, values too.
+- If every log is lost after the close, the copy starts again with the range closed.
+- `start-empty` in the second before a child starts dates a loss of data, though there was none. Older tokens then get `BADTOKEN` there.
+- A gateway of a cluster that has been split starts twice, as it has no disk to remember that on.
