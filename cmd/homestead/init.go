@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/node/config"
 )
 
@@ -67,6 +68,12 @@ Drew a new key for the backups, %s. Keep a copy of it away from the cluster.
 The nodes have no cluster ports, so each cluster client sends all its requests through one node.
 To change that, let clients reach the port %d above each node's own, and set cluster_ports = true.
 `, config.ClusterPortOffset)
+			}
+			if err == nil && generated.LargestRegion > max(generated.Shards, topology.CellSize) {
+				_, err = fmt.Fprintf(cmd.OutOrStdout(), `
+A region has %d nodes, but the description has only %d shards, and a node that leads none serves no read.
+If the cluster is running, and has not been split since, double them with "homestead shards split".
+`, generated.LargestRegion, generated.Shards)
 			}
 			if err == nil && generated.Apart {
 				_, err = fmt.Fprint(cmd.OutOrStdout(), `

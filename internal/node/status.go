@@ -3,6 +3,7 @@ package node
 import (
 	"fmt"
 	"path/filepath"
+	"runtime"
 	"slices"
 
 	"github.com/homestead-db/homestead/internal/base/membership"
@@ -15,7 +16,7 @@ var shuttingDown = status.Wait{For: "its shutdown to finish"}
 
 func (n *node) status() status.Node {
 	s := status.Node{Node: n.self.Name, Region: n.config.Cluster.Regions[n.self.Region], Version: n.version}
-	s.Format, s.Reads = n.host.Format(), wire.Newest
+	s.Format, s.Reads, s.Cores = n.host.Format(), wire.Newest, runtime.GOMAXPROCS(0)
 	if n.stopping.Load() {
 		s.Waiting = append(s.Waiting, shuttingDown)
 	}

@@ -47,6 +47,8 @@ type Generated struct {
 	LacksClusterPorts bool
 	// Apart says that no node has kept its address, so these processes will not talk to any that run on the former files.
 	Apart bool
+	// Shards are those of the description, and LargestRegion has so many nodes.
+	Shards, LargestRegion int
 	// NewBackupKey says that one was drawn.
 	NewBackupKey bool
 }
@@ -95,6 +97,10 @@ func Generate(descriptionPath, out string) (*Generated, error) {
 		if result.NewBackupKey, err = ensureBackupKey(base, b); err != nil {
 			return nil, err
 		}
+	}
+	result.Shards = plan.cluster.Shards
+	for _, r := range d.Regions {
+		result.LargestRegion = max(result.LargestRegion, len(r.Nodes))
 	}
 	result.Apart = founded != nil && !shareAnAddress(founded, plan.cluster)
 	for _, p := range plan.processes {

@@ -100,7 +100,7 @@ func (c Cluster) causes() (lines []string) {
 	for _, r := range c.Regions {
 		lines = append(lines, r.troubles()...)
 	}
-	lines = append(lines, c.overloads()...)
+	lines = slices.Concat(lines, c.overloads(), c.shardWarnings())
 	trouble("has left objects in the bucket that other folders or clusters may need, as listed in ", func(n NodeHealth) string { return n.SparedList })
 	for _, w := range bucketWarnings {
 		trouble(w.cause, w.subject)

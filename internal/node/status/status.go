@@ -69,6 +69,8 @@ type Node struct {
 	Waiting []Wait        `json:"waiting"`
 	Cells   []cell.Status `json:"cells"`
 	Clock   clock.Status  `json:"clock"`
+	// Cores are those that it may use.
+	Cores int `json:"cores,omitempty"`
 	// Disk says how short of room the node is, if at all.
 	Disk string `json:"disk,omitempty"`
 	// Slow is its Slowness, and LimitsMet are those at which its clients have lately been refused.
@@ -167,6 +169,7 @@ type NodeHealth struct {
 	SparedList  string   `json:"spared_list,omitempty"`
 	Buckets     Buckets  `json:"buckets,omitzero"`
 	Unnoted     bool     `json:"unnoted,omitempty"`
+	Cores       int      `json:"cores,omitempty"`
 	Refusal     string   `json:"refusal,omitempty"`
 	Certificate string   `json:"certificate,omitempty"`
 	Reload      string   `json:"reload,omitempty"`
@@ -246,7 +249,7 @@ func summarizeRegion(name string, roster Roster, answers []Answer) Region {
 			continue
 		}
 		s := answers[i].Status
-		node := NodeHealth{Member: member, Version: s.Version, Ready: s.Ready, Replicas: len(s.Cells), Waiting: s.Waiting}
+		node := NodeHealth{Member: member, Version: s.Version, Ready: s.Ready, Cores: s.Cores, Replicas: len(s.Cells), Waiting: s.Waiting}
 		node.SparedList, node.Buckets, node.Unnoted = s.SparedList, s.Buckets, s.Unnoted
 		node.GivenUp, node.Disk, node.Refusal, node.Certificate, node.Reload = s.GivenUp, s.Disk, s.Refusal, s.Certificate, s.Reload
 		node.Slow, node.LimitsMet = s.Slow, s.LimitsMet
