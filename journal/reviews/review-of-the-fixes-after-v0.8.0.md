@@ -4,15 +4,16 @@ A model that wrote none of them read the changes to backups, restores, exports, 
 
 **Found.** Two suspicions that their authors had left were both real: [an erasure that was dated too early](../bugs/erasure/slow-clock-predates-an-erasure.md), and [an import that deleted its copies](../bugs/transfer/successor-hides-a-lost-primary.md).
 
-**The [independent checker](independent-check.md),** with erasures and without large values:
+**The [independent checker](independent-check.md),** without large values, and with erasures in all but the last run:
 
 | Run | Requests | Faults | Broken |
 |---|---|---|---|
 | This release alone | 931,584 | 20 | 22 answers were late, and the slowest took 2.4 s. All twelve nodes had just started. |
 | From v0.8.0, back, onward and finished, with two old gateways | 940,660 | 48 | Nothing |
 | Each start picks either release, on disks that lose what was not synced | 1,005,608 | 28 | One answer was late, as all nodes were rebooted. |
+| Packets dropped between single processes, under 2,906 transactions that had lost their `WATCH` | 77,060 | 11 | Nothing |
 
-The last run had no clients that lose their `WATCH`, as format 7 may run their transactions.
+The third run had no clients that lose their `WATCH`, as format 7 may run their transactions.
 
 **Tried in vain.**
 
