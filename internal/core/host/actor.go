@@ -110,7 +110,7 @@ func (a *actor) run(turnEnd time.Duration) {
 	a.advance()
 
 	if c != nil {
-		if o.apply && c.Group().Behind() {
+		if o.apply && c.Behind() {
 			a.catchUp()
 		}
 		if o.tick {
@@ -123,7 +123,7 @@ func (a *actor) run(turnEnd time.Duration) {
 			a.advance()
 		}
 		g := c.Group()
-		r.behind, r.urgency, r.hedgeAt, r.commitTime = g.Behind(), c.Urgency(), g.HedgeAt(), g.CommitTime()
+		r.behind, r.urgency, r.hedgeAt, r.commitTime = c.Behind(), c.Urgency(), g.HedgeAt(), g.CommitTime()
 		r.leaseEnd, r.members = g.LeaseEnd(), g.Members()
 		r.leads, r.membership, r.progress = g.Leader() == a.host.cfg.Self.ID, c.Lanes().Membership, c.Relay().Splits.Progress()
 		r.learnerStalled, r.silentWitness = r.members.Learner != 0 && c.LearnerStalled(), g.SilentWitness()
@@ -141,9 +141,8 @@ func (a *actor) advance() {
 
 // catchUp applies at least one entry.
 func (a *actor) catchUp() {
-	g := a.cell.Group()
-	for g.ApplyNext(); g.Behind() && a.hasTime(); {
-		g.ApplyNext()
+	for a.cell.ApplyNext(); a.cell.Behind() && a.hasTime(); {
+		a.cell.ApplyNext()
 	}
 	a.advance()
 }

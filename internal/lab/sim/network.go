@@ -15,6 +15,8 @@ type network struct {
 	links [][]link // by sender and receiver
 	pipes [topology.MaxRegions][topology.MaxRegions]pipe
 	weather
+	// jitter is the most that is added to a crossing between regions.
+	jitter time.Duration
 	// fingerprint covers every frame and its time, to show that runs repeat.
 	fingerprint uint64
 	// eavesdrop, if set, gets a copy of every frame, even one that is lost.
@@ -72,6 +74,9 @@ func (w *world) transmit(from, to *process, class transport.Class, frame []byte)
 func (w *world) propagate(from, to *process, receiver *life, class transport.Class, frame []byte) {
 	n := &w.network
 	latency := w.cluster.RTT[from.node.Region][to.node.Region]/2 + w.between(50*microsecond, 250*microsecond)
+	if n.jitter > 0 && from.node.Region != to.node.Region {
+		latency += w.between(0, n.jitter)
+	}
 	if class != transport.Calls {
 		straggles := w.chance(n.straggle)
 		if straggles || w.chance(n.repeat) {
