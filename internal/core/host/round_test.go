@@ -74,11 +74,13 @@ func TestAPartnersBatchArrivesJustBeforeABeat(t *testing.T) {
 		for region := range topology.Region(2) {
 			_, sent := busyRound(trip, region, 0)
 			partner, _ := busyRound(trip, 1-region, 0)
-			arrived := sent + hopTime/2 + trip/2
-			partner.beatAt, partner.owedUntil = 0, arrived+time.Second
-			partner.pass(arrived-ms, arrived-ms)
-			if at := partner.proposeAt(cell.Awaited, arrived); at != partner.beatAt || at-arrived > hopTime {
-				t.Errorf("at %v, it comes %v before", trip, partner.beatAt-arrived)
+			for _, delay := range []time.Duration{ms / 10, ms, 19 * ms / 10} {
+				arrived := sent + trip/2 + delay
+				partner.beatAt, partner.owedUntil = 0, arrived+time.Second
+				partner.pass(arrived-ms, arrived-ms)
+				if at := partner.proposeAt(cell.Awaited, arrived); at != partner.beatAt || at-arrived > 2*ms {
+					t.Errorf("at %v and %v late, it comes %v before", trip, delay, partner.beatAt-arrived)
+				}
 			}
 		}
 	}
