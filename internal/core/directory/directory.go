@@ -211,10 +211,12 @@ func (d *Directory) Plan(shard topology.Shard) group.Plan {
 	if int(shard) >= len(cells) {
 		return group.Plan{}
 	}
-	plan := group.Plan{Number: d.local().Version, Settled: cells[shard].Settled, Wanted: cells[shard].Wanted}
-	for i := range cells[:shard] {
-		if cells[i].Wanted[0] == plan.Wanted[0] {
-			plan.Reversed = !plan.Reversed
+	plan := group.Plan{Number: d.local().Version, Settled: cells[shard].Settled, Wanted: cells[shard].Wanted, SharesHeir: true}
+	stranger := func(id topology.NodeID) bool { return !slices.Contains(plan.Wanted, id) }
+	for i := range cells {
+		if wanted := cells[i].Wanted; wanted[0] == plan.Wanted[0] {
+			plan.Reversed = plan.Reversed != (i < int(shard))
+			plan.SharesHeir = plan.SharesHeir && !slices.ContainsFunc(wanted, stranger)
 		}
 	}
 	return plan

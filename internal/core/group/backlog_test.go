@@ -53,9 +53,9 @@ func TestTheOtherMembersShareALeadersCells(t *testing.T) {
 	var next []topology.NodeID
 	for _, reversed := range []bool{false, true} {
 		r.plan.Reversed = reversed
-		order := []topology.NodeID{r.successor(0), r.successor(1)}
+		order := []topology.NodeID{r.successor(0), r.Second()}
 		if order[0] != founders.Voters[0] {
-			t.Fatalf("the members campaign in the order %v", order)
+			t.Fatalf("the members lead in the order %v", order)
 		}
 		next = append(next, order[1])
 	}

@@ -59,7 +59,7 @@ func (g *Group) successors(now time.Duration) (peers []*peer) {
 		}
 	}
 	drawbacks := func(p *peer) (n int) {
-		for _, has := range [...]bool{p.damaged, p.reluctant, !p.complete, p.match < g.applied.Index, p.id != g.leader.heir} {
+		for _, has := range [...]bool{p.damaged, p.reluctant, !p.complete, g.trails(p), !g.inLine(p)} {
 			if n *= 2; has {
 				n++
 			}
@@ -111,8 +111,12 @@ func (g *Group) handOver(to topology.NodeID, now time.Duration) {
 	if g.leader != l { // Raft has refused the machine's last proposal
 		return
 	}
-	g.leader.resigned, g.leader.resignEnd = true, now+timing.Election
 	g.handovers++
+	g.transfer(to, now)
+}
+
+func (g *Group) transfer(to topology.NodeID, now time.Duration) {
+	g.leader.resigned, g.leader.resignEnd = true, now+timing.Election
 	g.noteLead(now)
 	g.stopServing()
 	g.sendAllHeld()

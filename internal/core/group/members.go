@@ -117,6 +117,8 @@ type Plan struct {
 	// Reversed turns round the order in which the other members succeed that one. The cells that a node
 	// leads often have the same members, which share its load if every second cell has this.
 	Reversed bool
+	// SharesHeir says that all of them have, so that they campaign in one order: see second.go.
+	SharesHeir bool
 }
 
 // Place gives the group a plan. Whoever leads follows it, one member at a time.

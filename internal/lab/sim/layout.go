@@ -40,6 +40,8 @@ type layout struct {
 
 	// zones is how many each region's nodes take turns in, if any.
 	zones int
+	// parts is how many reactors each process has. Zero draws that at each start.
+	parts int
 
 	limits       cell.Limits
 	segmentBytes int

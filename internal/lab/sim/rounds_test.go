@@ -36,21 +36,22 @@ func busyLayout() layout {
 	return l
 }
 
+func (w *world) syncs() (n uint64) {
+	for _, p := range w.nodes() {
+		count, _, _ := p.life.host.SyncTimes().Read()
+		n += count
+	}
+	return n
+}
+
 // Wall clocks are a little off, so a partner's batch may need a sync of its own.
 func TestBusyNodesSyncAtMostTwiceABeat(t *testing.T) {
 	t.Parallel()
 	playOn(t, busyLayout(), 1, func(w *world) {
-		syncs := func() (n uint64) {
-			for _, p := range w.nodes() {
-				count, _, _ := p.life.host.SyncTimes().Read()
-				n += count
-			}
-			return n
-		}
 		w.keepBusy(second/2, func() {})
-		before := syncs()
+		before := w.syncs()
 		worst := w.keepBusy(second, func() {})
-		each := (syncs() - before) / uint64(len(w.nodes()))
+		each := (w.syncs() - before) / uint64(len(w.nodes()))
 		const beats = (260 + 95) / 2 // a second, of the far pair and the near one
 		w.expect(each < 2*beats && worst < 16*millisecond, "%d syncs on each node, and a write waited %v", each, worst)
 
@@ -76,4 +77,68 @@ func TestOneStalledDiskDelaysNoWrite(t *testing.T) {
 		})
 		w.expect(worst < 20*millisecond, "a write waited %v", worst)
 	})
+}
+
+// pairOfLeads has regions of three nodes, which lead two cells each.
+func pairOfLeads() layout {
+	l := busyLayout()
+	l.regions, l.shards = 2, 6
+	return l
+}
+
+// writeAtLeaders has every shard of every region write about five hundred times a second, without a gateway.
+func (w *world) writeAtLeaders(span time.Duration) {
+	for began := w.now; w.now-began < span; w.run(w.between(0, 4*millisecond)) {
+		for _, p := range w.nodes() {
+			for _, shard := range p.led() {
+				w.write(p, w.userIn(p.node.Region, shard))
+			}
+		}
+	}
+}
+
+// A round is an append, an early batch, and one answer to each. Heartbeats, beacons, the third member and hedges add some.
+func TestARoundIsOneSyncAndFourFramesDespiteJitter(t *testing.T) {
+	t.Parallel()
+	l := pairOfLeads()
+	l.parts = 1
+	playOn(t, l, 1, func(w *world) {
+		for _, p := range w.nodes() {
+			p.skew = -p.life.origin % wallError
+		}
+		w.run(15 * second) // for the dates to agree again
+		w.network.jitter = 1500 * microsecond
+		w.writeAtLeaders(second / 2)
+		frames, before := 0, w.syncs()
+		w.network.eavesdrop = func(_, _ *process, _ []byte) { frames++ }
+		w.writeAtLeaders(second)
+		rounds := float64(len(w.nodes())) * float64(second/(4*millisecond))
+		syncs, sent := float64(w.syncs()-before)/rounds, float64(frames)/rounds
+		w.expect(syncs < 1.2 && sent < 5.5, "a round has %.2f syncs and %.2f frames", syncs, sent)
+	})
+}
+
+func TestANodesCellsShareAnHeirButNotASuccessor(t *testing.T) {
+	t.Parallel()
+	for name, stop := range map[string]func(*world, *process) (restart func()){
+		"killed":  func(w *world, p *process) func() { return w.kill(p) },
+		"stopped": func(w *world, p *process) func() { return (&nemesis{world: w}).withdraw(p) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			playOn(t, pairOfLeads(), scriptSeeds, func(w *world) {
+				w.run(10 * second)
+				w.writeAtLeaders(second / 2)
+				restart := stop(w, w.nodesIn(usEast)[0])
+				for stopped := w.now; w.now < stopped+600*millisecond; {
+					w.writeAtLeaders(millisecond)
+					w.expect(slices.Max(w.leads(usEast)) <= 3, "one neighbour serves both of its cells: %v", w.leads(usEast))
+				}
+				w.expect(slices.Equal(w.leads(usEast), []int{0, 3, 3}), "the leads are %v", w.leads(usEast))
+				if name == "killed" {
+					w.expectSeen("leaving the lead to the planned second")
+				}
+				restart()
+			})
+		})
+	}
 }
