@@ -48,10 +48,15 @@ type reactors struct {
 	loads      []float64
 }
 
+// roundJobs counts the peers and the shards. While one reactor has them all, a round is one
+// frame to each peer, and no commit waits for another thread to wake.
+func (n *node) roundJobs() int { return 1 + n.config.Cluster.MaxShards() }
+
 // startBalancing is called on the loop, once there is a server.
 func (n *node) startBalancing() {
-	r, jobs := &n.reactors, 1+n.config.Cluster.MaxShards()+fiber.Groups
-	r.balancer, r.owners, r.spent, r.loads = apportion.New(jobs, maxReactors), make([]int, jobs), make([]time.Duration, jobs), make([]float64, jobs)
+	r, jobs := &n.reactors, n.roundJobs()+fiber.Groups
+	r.balancer = apportion.New(jobs, n.roundJobs(), maxReactors)
+	r.owners, r.spent, r.loads = make([]int, jobs), make([]time.Duration, jobs), make([]float64, jobs)
 	r.inUse.Store(1)
 	n.loop.clients = n.server.Queue()
 	n.loop.afterPass = func(now time.Duration) {
@@ -75,7 +80,7 @@ func (n *node) balance(now time.Duration) {
 	for number := 1; number <= slices.Max(owners); number++ {
 		if err := n.startReactor(number); err != nil {
 			n.logger.Warn("cannot start another reactor, so the process will not use all its cores", "error", err)
-			r.balancer = apportion.New(len(owners), number)
+			r.balancer = apportion.New(len(owners), n.roundJobs(), number)
 			return
 		}
 	}

@@ -3,6 +3,8 @@
 // The jobs stand in a line, and each worker gets a stretch of it. So jobs that are listed
 // together stay together, and a change of load moves only those near the ends of stretches. Only if
 // no such cut is good enough do single jobs go wherever there is room.
+//
+// The jobs at the head of the line cost more apart than together. The first worker keeps them all if it can.
 package apportion
 
 import "slices"
@@ -22,7 +24,7 @@ const (
 
 // A Balancer says which worker is to do each job. Worker 0 always has job 0, and at first all others.
 type Balancer struct {
-	most          int
+	head, most    int
 	loads         []float64 // smoothed
 	owners        []int
 	trial         []int
@@ -31,10 +33,10 @@ type Balancer struct {
 	updates       int       // likewise
 }
 
-// New returns a balancer for some jobs, and up to some workers.
-func New(jobs, workers int) *Balancer {
+// New returns a balancer for some jobs, of which so many are the line's head, and up to some workers.
+func New(jobs, head, workers int) *Balancer {
 	return &Balancer{
-		most: workers, loads: make([]float64, jobs), owners: make([]int, jobs), trial: make([]int, jobs), means: make([]float64, jobs),
+		head: head, most: workers, loads: make([]float64, jobs), owners: make([]int, jobs), trial: make([]int, jobs), means: make([]float64, jobs),
 		sums: make([]float64, workers), largest: make([]float64, workers),
 	}
 }
@@ -77,12 +79,24 @@ func (b *Balancer) relieve() bool {
 }
 
 func (b *Balancer) merge() bool {
-	needed := b.fill(b.means, calm)
-	if needed >= b.Workers() {
+	needed, parted := b.fill(b.means, calm), count(b.owners[:b.kept(b.means)]) > 1
+	if needed > b.Workers() || needed == b.Workers() && !parted {
 		return false
 	}
 	b.divide(b.means, needed)
 	return b.peak(b.trial) <= high
+}
+
+// kept returns how many jobs the first worker is to have, however that loads it.
+func (b *Balancer) kept(loads []float64) int {
+	var sum float64
+	for _, load := range loads[:b.head] {
+		sum += load
+	}
+	if sum > aim+gain {
+		return 1
+	}
+	return b.head
 }
 
 func (b *Balancer) peak(owners []int) float64 {
@@ -110,7 +124,7 @@ func (b *Balancer) level() bool {
 	busiest, load := b.weigh(b.trial)
 	idlest := slices.Index(b.sums, slices.Min(b.sums[:min(count(b.trial)+1, b.most)]))
 	chosen, relief := 0, 0.0
-	for job := 1; job < len(b.trial); job++ {
+	for job := b.kept(b.loads); job < len(b.trial); job++ {
 		if r := min(b.loads[job], load-b.sums[idlest]-b.loads[job]); b.trial[job] == busiest && r > relief {
 			chosen, relief = job, r
 		}
@@ -141,8 +155,9 @@ func (b *Balancer) divide(loads []float64, workers int) {
 func (b *Balancer) fill(loads []float64, capacity float64) (workers int) {
 	var worker int
 	var sum, largest float64
+	kept := b.kept(loads)
 	for job, load := range loads {
-		if sum, largest = sum+load, max(largest, load); sum > max(capacity, largest+trifle) {
+		if sum, largest = sum+load, max(largest, load); job >= kept && sum > max(capacity, largest+trifle) {
 			worker, sum, largest = worker+1, load, load
 		}
 		b.trial[job] = worker
