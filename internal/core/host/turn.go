@@ -15,7 +15,7 @@ const (
 	// turnTime is when a turn leaves calls and applying for the
 	// next, which first takes all other events. So a flood of either delays no heartbeat.
 	turnTime = time.Millisecond
-	// Followers apply for as long as the rest of their turn took, but at least for leastApplyTime. Peers and clients wait meanwhile.
+	// Shards that are behind apply for as long as the rest of their turn took, but at least for leastApplyTime. Peers and clients wait meanwhile.
 	leastApplyTime = turnTime / 5
 )
 
@@ -25,7 +25,7 @@ type turn struct {
 	watched        []*shard // want ticks
 	proposing      []*shard // have records for the next round
 	hedging        []*shard // have entries that are yet to be committed
-	behind         []*shard // follow, and have entries to apply
+	behind         []*shard // have entries to apply, which no commit waits for
 	running, spare []*shard
 	urgency        cell.Urgency
 	restless       bool // some shard wants every tick
@@ -81,17 +81,18 @@ func (p *Part) advance(now time.Duration) (next time.Duration) {
 		p.round.charge(now)
 	}
 	p.round.pass(now, now+p.grid.ahead)
-	// Frames go first: the neighbours' syncs are waiting for them. Followers apply while they sync.
+	// Frames go first: the neighbours' syncs are waiting for them. Applying waits for the node's own to begin.
 	p.outbox.flush()
 	log := &p.host.log
-	if next = log.syncIfDue(now); len(p.behind) > 0 {
+	next, mustering := log.syncIfDue(now)
+	if len(p.behind) > 0 && !mustering {
 		p.catchUp(now)
-		next = log.syncIfDue(now)
+		next, mustering = log.syncIfDue(now)
 	}
 	next = min(next, p.hedge(now), p.round.proposeAt(p.urgency, now))
 
 	switch busy := p.round.busy(now); {
-	case p.gather(busy) || len(p.runnable)+len(p.behind) > 0:
+	case p.gather(busy) || len(p.runnable) > 0 || len(p.behind) > 0 && !mustering:
 		next = now
 	case busy:
 		next = min(next, p.round.beatAt) // which is soon enough for a tick too
@@ -213,7 +214,7 @@ func (p *Part) join(s *shard, now time.Duration) {
 	s.ended = s.ended[:0]
 }
 
-// catchUp has the followers that have nothing else to do apply their entries.
+// catchUp has the shards that are behind, and have nothing else to do, apply their entries.
 func (p *Part) catchUp(now time.Duration) {
 	if len(p.behind) == 0 {
 		return
