@@ -120,7 +120,9 @@ func (g *Group) transfer(to topology.NodeID, now time.Duration) {
 	g.noteLead(now)
 	g.stopServing()
 	g.sendAllHeld()
-	g.touch().TransferLeader(uint64(to))
+	if g.touch().TransferLeader(uint64(to)); g.env.Fitness().Delay > timing.Heartbeat {
+		g.leader.summoned = g.leader.peer(to)
+	}
 }
 
 // A Succession names one handover, and a reading of the successor's clock from before it.

@@ -142,3 +142,38 @@ func TestANodesCellsShareAnHeirButNotASuccessor(t *testing.T) {
 		})
 	}
 }
+
+func TestAPartnerAcknowledgesBeforeItApplies(t *testing.T) {
+	t.Parallel()
+	play(t, func(w *world) {
+		w.run(5 * second)
+		partner, ahead := w.leader(usEast), 0
+		log := &partner.cells()[0].Lanes().Logs[usWest]
+		w.network.eavesdrop = func(from, to *process, _ []byte) {
+			if from == partner && to.node.Region == usWest && log.Applied < log.Final {
+				ahead++
+			}
+		}
+		const writes = 20
+		for range writes {
+			w.must(w.write(w.gateway(usWest), w.homed(usWest, "user")))
+			w.expect(log.Applied == log.Final, "the partner has yet to apply a write, half a round trip later")
+		}
+		w.expect(ahead >= writes/2, "only %d of %d were acknowledged first", ahead, writes)
+	})
+}
+
+func TestASlowLeadersSuccessorWaitsForNoMoreOfItsTurns(t *testing.T) {
+	t.Parallel()
+	play(t, func(w *world) {
+		leader := w.leader(usEast)
+		cure := w.slow(leader, slowness{turn: 200 * millisecond})
+		for w.coverage[handover] == 0 {
+			w.write(leader, w.homed(usEast, "user"))
+			w.run(5 * millisecond)
+		}
+		w.run(30 * millisecond)
+		w.expect(w.coverage["leading the cell"] == 1, "the successor does not lead")
+		cure()
+	})
+}
