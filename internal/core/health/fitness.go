@@ -84,16 +84,16 @@ func (f Fitness) AsQuickAs(leader Fitness) bool {
 // A Rest keeps a member that gave the lead up from being preferred.
 type Rest struct {
 	until, span time.Duration
-	delay       time.Duration // as it gave up
+	delay       time.Duration // the most as it gave up, which it may have done before that had all shown
 }
 
 // Begin starts one, given for how long the member led, and with what delay.
 func (r *Rest) Begin(now, led, delay time.Duration) {
 	if led > ProvingTime {
-		r.span = 0
+		r.span, r.delay = 0, 0
 	}
 	r.span = min(max(2*r.span, timing.Steady), longestRest)
-	r.until, r.delay = now+r.span, delay
+	r.until, r.delay = now+r.span, max(r.delay, delay)
 }
 
 // BeginLong starts one for a member that was well, and only had too much load.
