@@ -24,7 +24,6 @@ const (
 
 // An arena begins with the description of its pages.
 type arena struct {
-	sizes [pagesPerArena]sizeClass
 	pages [pagesPerArena]page
 }
 
@@ -40,8 +39,11 @@ type pageID uint32
 
 var arenas [1 << (refBits + unitBits - arenaBits)]*arena
 
+// sizes are those of each page's blocks. They lie together, as the same place in each arena would compete for the same lines of the processor's cache.
+var sizes [1 << (refBits + unitBits - pageBits)]sizeClass
+
 func (id pageID) page() *page      { return &arenas[id/pagesPerArena].pages[id%pagesPerArena] }
-func (id pageID) size() *sizeClass { return &arenas[id/pagesPerArena].sizes[id%pagesPerArena] }
+func (id pageID) size() *sizeClass { return &sizes[id%pageID(len(sizes))] }
 func (id pageID) start() Ref       { return Ref(id) << (pageBits - unitBits) }
 
 var pool struct {

@@ -106,13 +106,22 @@ func (t *Table) Places() int { return int(t.places.Load()) }
 // At returns the record at one of those places, or zero.
 func (t *Table) At(place int) Ref { return RefIn(t.index().load(place)) }
 
-// An index is read and written atomically, as Readers have no lock.
+// An index is read atomically, as Readers have no lock.
 type index []uint64
 
 func (t *Table) index() index { return unsafe.Slice(t.first.Load(), t.places.Load()) }
 
-func (x index) load(i int) uint64     { return atomic.LoadUint64(&x[i]) }
-func (x index) store(i int, e uint64) { atomic.StoreUint64(&x[i], e) }
+func (x index) load(i int) uint64 { return atomic.LoadUint64(&x[i]) }
+
+// store is a plain one, as the version tells Readers of a change, and an atomic one would wait for all those before it.
+func (x index) store(i int, e uint64) {
+	if raceDetector {
+		atomic.StoreUint64(&x[i], e)
+	} else {
+		x[i] = e
+	}
+}
+
 func (x index) home(hash uint64) int {
 	return int(hash >> hashShift * uint64(len(x)) >> (64 - hashShift))
 }

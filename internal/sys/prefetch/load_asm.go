@@ -5,4 +5,4 @@ package prefetch
 // load never faults, whatever the addresses.
 //
 //go:noescape
-func load(lines []uintptr)
+func load(spans []Span)

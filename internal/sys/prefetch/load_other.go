@@ -2,4 +2,4 @@
 
 package prefetch
 
-func load([]uintptr) {}
+func load([]Span) {}

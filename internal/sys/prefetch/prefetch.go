@@ -14,7 +14,7 @@ const LineBytes = 64
 // A Batch is addresses to load together. A load ends only when its page has been
 // found, and taking a lock waits for that, so loads between locks would not overlap.
 // The zero value is ready for use.
-type Batch struct{ lines []uintptr }
+type Batch struct{ spans []Span }
 
 // Value adds *p to a batch.
 func Value[T any](b *Batch, p *T) { b.add(unsafe.Pointer(p), unsafe.Sizeof(*p)) }
@@ -28,7 +28,7 @@ type Span struct{ start, end uintptr }
 // SpanOf returns that of *p.
 func SpanOf[T any](p *T) Span {
 	start := uintptr(unsafe.Pointer(p))
-	return Span{start &^ (LineBytes - 1), start + unsafe.Sizeof(*p)}
+	return Span{start, start + unsafe.Sizeof(*p)}
 }
 
 // SpanOfClosure returns that of what calling f reads first.
@@ -36,13 +36,8 @@ func SpanOfClosure(f func()) Span { return SpanOf(*(**byte)(unsafe.Pointer(&f)))
 
 // Now starts loading it.
 func (s Span) Now() {
-	const mostLines = 32
-	var lines [mostLines]uintptr
-	n := 0
-	for at := s.start; at < s.end && n < mostLines; at += LineBytes {
-		lines[n], n = at, n+1
-	}
-	load(lines[:n])
+	const mostBytes = 32 * LineBytes
+	load([]Span{{s.start, min(s.end, s.start+mostBytes)}})
 }
 
 // Slice adds the elements of s to a batch.
@@ -75,13 +70,11 @@ func FromPool[T any](pool *sync.Pool) *T {
 func (b *Batch) Bytes(p []byte) { Slice(b, p) }
 
 func (b *Batch) add(p unsafe.Pointer, size uintptr) {
-	for at := uintptr(p) &^ (LineBytes - 1); at < uintptr(p)+size; at += LineBytes {
-		b.lines = append(b.lines, at)
-	}
+	b.spans = append(b.spans, Span{uintptr(p), uintptr(p) + size})
 }
 
 // Load starts loading the batch, and empties it.
 func (b *Batch) Load() {
-	load(b.lines)
-	b.lines = b.lines[:0]
+	load(b.spans)
+	b.spans = b.spans[:0]
 }
