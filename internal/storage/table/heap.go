@@ -21,6 +21,9 @@ const (
 	MaxRecordBytes = maxBlockBytes - headerBytes
 
 	sizeClasses = 35
+
+	// growingBytes in blocks of one size have pages prepared for more.
+	growingBytes = 1 << 20
 )
 
 // A sizeClass is an index into blockBytes. Sizes go up by 16 bytes at first, and then by four steps to each doubling.
@@ -182,7 +185,7 @@ func (h *Heap) take(class sizeClass, refs []Ref) {
 	b.mu.Lock()
 	for i := range refs {
 		if b.open.first == 0 {
-			id := takePage()
+			id := takePage(b.usedBytes >= growingBytes)
 			*id.page(), *id.size() = page{}, class
 			b.open.push(id)
 			free += blocks

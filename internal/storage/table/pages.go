@@ -48,23 +48,57 @@ func (id pageID) start() Ref       { return Ref(id) << (pageBits - unitBits) }
 
 var pool struct {
 	sync.Mutex
-	arenas int
-	idle   []pageID // free, and still in memory
-	absent []pageID // never used, or given back to the system
+	arenas    int
+	idle      []pageID // free, and still in memory
+	absent    []pageID // never used, or given back to the system
+	preparing bool
 }
 
-func takePage() (id pageID) {
+// readyPages are kept idle for a heap that is growing. The first use of a huge page takes 50 µs, but 5 ms on a
+// virtual machine whose host has yet to provide it, and whoever takes a page may be a reactor.
+const readyPages = 64
+
+func takePage(growing bool) (id pageID) {
 	pool.Lock()
 	defer pool.Unlock()
-	from := &pool.idle
-	if len(pool.idle) == 0 {
-		if from = &pool.absent; len(pool.absent) == 0 {
-			addArena()
-		}
+	if growing && len(pool.idle) <= readyPages && !pool.preparing {
+		pool.preparing = true
+		go preparePages()
 	}
-	last := len(*from) - 1
-	id, *from = (*from)[last], (*from)[:last]
+	if len(pool.idle) == 0 {
+		return takeAbsent()
+	}
+	return pop(&pool.idle)
+}
+
+func takeAbsent() pageID {
+	if len(pool.absent) == 0 {
+		addArena()
+	}
+	return pop(&pool.absent)
+}
+
+func pop(ids *[]pageID) (id pageID) {
+	last := len(*ids) - 1
+	id, *ids = (*ids)[last], (*ids)[:last]
 	return id
+}
+
+// preparePages makes more of them idle, and has the system provide their memory.
+func preparePages() {
+	const smallPageBytes = 4 << 10
+	pool.Lock()
+	defer pool.Unlock()
+	for len(pool.idle) < readyPages+readyPages/2 {
+		id := takeAbsent()
+		pool.Unlock()
+		for at := 0; at < pageBytes; at += smallPageBytes {
+			id.start().first(pageBytes)[at] = 0
+		}
+		pool.Lock()
+		pool.idle = append(pool.idle, id)
+	}
+	pool.preparing = false
 }
 
 func addArena() {

@@ -238,6 +238,21 @@ func TestAForgottenHeapGivesItsMemoryBack(t *testing.T) {
 	}
 }
 
+func TestPagesArePreparedForAGrowingHeap(t *testing.T) {
+	ReleaseIdle(0)
+	h := NewHeap(false)
+	for range growingBytes/maxBlockBytes + 1 {
+		h.Store(nil, appendRecord(nil, nameOf(0), make([]byte, MaxRecordBytes-100)))
+	}
+	for idle, preparing := 0, true; preparing; runtime.Gosched() {
+		pool.Lock()
+		idle, preparing = len(pool.idle), pool.preparing
+		if pool.Unlock(); !preparing && idle < readyPages {
+			t.Fatalf("%d pages are ready", idle)
+		}
+	}
+}
+
 func TestAMarkLastsUntilItIsTaken(t *testing.T) {
 	table := newTable(NewHeap(true))
 	table.Lock()
