@@ -21,7 +21,7 @@ func (s *shop) apply(u *user, args [][]byte) {
 }
 
 func (s *shop) setOrder(u *user, n uint32, stage ledger.Stage) [][]byte {
-	ledger.FillHistory(&s.request, uint64(u.number), n, stage, s.shape)
+	ledger.FillHistory(&s.request, uint64(u.number), n, stage, s.shape.Shape)
 	return words("SET", u.order(n), s.request.Payload)
 }
 
@@ -29,7 +29,7 @@ func (s *shop) setOrder(u *user, n uint32, stage ledger.Stage) [][]byte {
 // the CPU that it takes to collect the files, for each order that stays. Run it with -benchtime 1x.
 func BenchmarkCollection(b *testing.B) {
 	const users, orders = 20_000, 40
-	s, data := newShopOf(users, slots, true), must(store.Open(b.TempDir(), store.Options{MemoryBytes: *memoryMiB << 20}))
+	s, data := newShopOf(users, slots, referenceGoods(true)), must(store.Open(b.TempDir(), store.Options{MemoryBytes: *memoryMiB << 20}))
 	defer func() { check(data.Close()) }()
 	s.open(data)
 	data.Hurry()

@@ -12,7 +12,7 @@ import (
 // for three writes, and reports the CPU for those, with their checkpoints and merges. Run it with -benchtime 1x.
 func BenchmarkMisses(b *testing.B) {
 	const carts, perCheckpoint, checkpoints = 800_000, 60_000, 40
-	s, data := newShopOf(1, slots, false), must(store.Open(b.TempDir(), store.Options{MemoryBytes: 64 << 20}))
+	s, data := newShopOf(1, slots, referenceGoods(false)), must(store.Open(b.TempDir(), store.Options{MemoryBytes: 64 << 20}))
 	defer func() { check(data.Close()) }()
 	s.open(data)
 	data.Hurry()

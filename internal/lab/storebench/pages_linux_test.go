@@ -20,7 +20,7 @@ func BenchmarkPages(b *testing.B) {
 	const users, oldOrders, ordersPerSecond, pagesPerSecond, minutes = 16_667, 50, 700, 303, 10
 	var skipped time.Duration // of the seconds, whose work takes less
 	tick := func() time.Time { return time.Now().Add(skipped) }
-	s, device := newShopOf(users, slots, true), must(store.NewDevice())
+	s, device := newShopOf(users, slots, referenceGoods(true)), must(store.NewDevice())
 	data := must(store.Open(b.TempDir(), store.Options{MemoryBytes: *memoryMiB << 20, Now: tick}))
 	defer func() { check(device.Close()); check(data.Close()) }()
 	s.open(data)

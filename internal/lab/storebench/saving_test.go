@@ -3,6 +3,7 @@ package storebench
 import (
 	"bytes"
 	"flag"
+	"math"
 	"math/rand/v2"
 	"runtime"
 	"slices"
@@ -13,6 +14,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/lab/bench/ledger"
+	"github.com/homestead-db/homestead/internal/storage/keycount"
 	"github.com/homestead-db/homestead/internal/storage/store"
 )
 
@@ -21,19 +24,26 @@ var (
 	checkpointMiB = flag.Int64("checkpoint", 28, "applied between its checkpoints")
 	savingUsers   = flag.Int("saving-users", 50_000, "that it has")
 	savingMiB     = flag.Int64("saving-memory", 1024, "MiB that it may use")
+	replicas      = flag.Int("replicas", 6, "that take turns in it")
+	backlogKiB    = flag.Int64("backlog", 8<<10, "KiB that a follower applies together, or 0 for each entry")
 )
 
-// BenchmarkSaving has a replica of one of six shards take the reference workload's writes, which are made
-// beforehand. It reports the processor's time for applying one, and for all else. Run it with -benchtime 1x.
+// BenchmarkSaving has replicas of one of six shards take a workload's writes, which are made beforehand. They take
+// turns, and so each finds the processor's caches as cold as in a node. It reports the processor's time for a write:
+// on the loop, in applying a backlog, and for all else. Run it with -benchtime 1x.
 func BenchmarkSaving(b *testing.B) {
-	for _, format := range []string{"noise", "json"} {
-		b.Run(format, func(b *testing.B) {
-			s := newShopOf(*savingUsers, topology.SlotRange{End: topology.Slots / 6}, format == "json")
+	for name, shape := range map[string]goods{
+		"noise": referenceGoods(false),
+		"json":  referenceGoods(true),
+		"shop":  {ledger.Shape{OrderBytes: 1800}, 200},
+	} {
+		b.Run(name, func(b *testing.B) {
+			s := newShopOf(*savingUsers, topology.SlotRange{End: topology.Slots / 6}, shape)
 			batches, writes := s.record(*savedMiB << 20)
 			for _, role := range []string{"follower", "leader"} {
 				b.Run(role, func(b *testing.B) {
 					for b.Loop() {
-						s.replay(b, batches, float64(writes), role == "leader")
+						s.replay(b, batches, float64(writes)*float64(*replicas), role == "leader")
 					}
 					b.ReportMetric(0, "ns/op")
 				})
@@ -90,28 +100,58 @@ func interleave(batches [][]byte, random *rand.Rand) (entries [][]byte) {
 }
 
 func (s *shop) replay(b *testing.B, batches [][]byte, writes float64, leads bool) {
-	data := must(store.Open(b.TempDir(), store.Options{MemoryBytes: *savingMiB << 20}))
-	data.Hurry()
-	s.open(data)
-	s.shard.SetWarm(leads)
-	runtime.GC()
-	var applying time.Duration
-	cpu, written := usage()
-	for len(batches) > 0 {
-		runtime.LockOSThread()
-		began := threadTime()
-		for ; len(batches) > 0 && s.shard.DirtyBytes() < *checkpointMiB<<20; batches = batches[1:] {
-			check(s.shard.Apply(batches[0]))
-		}
-		applying += threadTime() - began
-		runtime.UnlockOSThread()
-		check(s.shard.Freeze(nil).Write())
+	var stores []*store.Store
+	var banks []*store.Bank
+	for range *replicas {
+		data := must(store.Open(b.TempDir(), store.Options{MemoryBytes: *savingMiB << 20}))
+		data.Hurry()
+		s.open(data)
+		s.shard.SetWarm(leads)
+		stores, banks = append(stores, data), append(banks, s.shard)
 	}
-	check(data.Close()) // which waits for a merge
+	runtime.GC()
+	var loop, backlog time.Duration
+	cpu, written := usage()
+	for defers := !leads && *backlogKiB > 0; len(batches) > 0; {
+		full := func() bool {
+			return len(batches) == 0 || banks[0].DirtyBytes()-banks[0].BacklogBytes() >= *checkpointMiB<<20
+		}
+		loop += timeThread(func() {
+			for ; !full() && banks[0].BacklogBytes() <= *backlogKiB<<10; batches = batches[1:] {
+				for _, bank := range banks {
+					if defers {
+						check(bank.Defer(batches[0], keycount.Count{}, math.MaxInt64))
+					} else {
+						check(bank.Apply(batches[0]))
+					}
+				}
+			}
+		})
+		for _, bank := range banks {
+			backlog += timeThread(bank.ApplyBacklog)
+		}
+		if full() {
+			for _, bank := range banks {
+				check(bank.Freeze(nil).Write())
+			}
+		}
+	}
+	for _, data := range stores {
+		check(data.Close()) // which waits for a merge
+	}
 	cpuNow, writtenNow := usage()
-	b.ReportMetric(float64(applying)/writes, "apply-ns/write")
-	b.ReportMetric(float64(cpuNow-cpu-applying)/writes, "save-ns/write")
+	b.ReportMetric(float64(loop)/writes, "loop-ns/write")
+	b.ReportMetric(float64(backlog)/writes, "backlog-ns/write")
+	b.ReportMetric(float64(cpuNow-cpu-loop-backlog)/writes, "save-ns/write")
 	b.ReportMetric(float64(writtenNow-written)/writes, "disk-B/write")
+}
+
+func timeThread(work func()) time.Duration {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	began := threadTime()
+	work()
+	return threadTime() - began
 }
 
 func threadTime() time.Duration {

@@ -22,6 +22,7 @@ const (
 	users           = 39_000
 	writesPerSecond = 293
 	orderBytes      = 600
+	itemBytes       = 48
 	visitWrites     = 4
 	zipf            = 0.6
 	regions         = 4
@@ -56,7 +57,7 @@ type home struct {
 	runner  command.Runner
 	tx      store.Tx
 	random  *rand.Rand
-	shape   ledger.Shape
+	shape   goods
 	users   []user
 	has     func(*user) bool
 
@@ -67,10 +68,20 @@ type home struct {
 
 const homes = 4
 
-func newShop(json bool) *shop { return newShopOf(users, slots, json) }
+func newShop(json bool) *shop { return newShopOf(users, slots, referenceGoods(json)) }
 
-func newShopOf(users int, slots topology.SlotRange, json bool) *shop {
-	s := &shop{home: home{slots: slots, random: rand.New(rand.NewPCG(1, 2)), shape: ledger.Shape{OrderBytes: orderBytes, JSONOrders: json}}}
+func referenceGoods(json bool) goods {
+	return goods{ledger.Shape{OrderBytes: orderBytes, JSONOrders: json}, itemBytes}
+}
+
+// goods say what orders and the items of carts are like.
+type goods struct {
+	ledger.Shape
+	itemBytes int
+}
+
+func newShopOf(users int, slots topology.SlotRange, shape goods) *shop {
+	s := &shop{home: home{slots: slots, random: rand.New(rand.NewPCG(1, 2)), shape: shape}}
 	for n := 0; len(s.users) < users; n++ {
 		tag := strconv.AppendInt([]byte("us-west/u"), int64(n), 10)
 		if slot := partition.Slot(tag); slot < slots.End {
@@ -154,20 +165,20 @@ func (s *shop) growTo(payloadBytes int64) (writes int64) {
 const batchWrites = 256
 
 func (s *home) serve(payloadBytes int64, made chan<- []byte) {
-	for s.orders*orderBytes < payloadBytes {
+	for s.orders*int64(s.shape.OrderBytes) < payloadBytes {
 		u := s.visitor(1)
 		cart, balance := u.key("cart"), u.key("balance")
 		for range visitWrites {
 			field := strconv.Itoa(s.random.IntN(8))
 			switch n := s.random.IntN(100); {
 			case n < 60:
-				s.write(u, false, words("HSET", cart, field, s.noise(48)))
+				s.write(u, false, words("HSET", cart, field, s.noise(s.shape.itemBytes)))
 			case n < 75:
 				s.write(u, false, words("HDEL", cart, field))
 			case n < 85:
 				s.write(u, true, words("INCRBY", balance, "1000"))
 			default:
-				ledger.FillHistory(&s.request, uint64(u.number), u.orders, ledger.Placed, s.shape)
+				ledger.FillHistory(&s.request, uint64(u.number), u.orders, ledger.Placed, s.shape.Shape)
 				s.write(u, true, words("DECRBY", balance, "1"), words("SET", u.order(u.orders), s.request.Payload), words("DEL", cart))
 				u.orders++
 				s.orders++
@@ -229,7 +240,7 @@ func (s *shop) readOldOrder() {
 		u = s.visitor(regions)
 	}
 	n := s.random.Uint32N(u.orders)
-	if ledger.FillHistory(&s.request, uint64(u.number), n, ledger.Placed, s.shape); !bytes.Contains(s.read(u, "GET", u.order(n)), s.request.Payload) {
+	if ledger.FillHistory(&s.request, uint64(u.number), n, ledger.Placed, s.shape.Shape); !bytes.Contains(s.read(u, "GET", u.order(n)), s.request.Payload) {
 		panic("an order is wrong")
 	}
 }

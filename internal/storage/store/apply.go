@@ -12,6 +12,8 @@ const (
 	eagerMembers = 1024
 	// patchAheadBytes of a value that is about to be replaced are loaded ahead. The processor sees to the rest.
 	patchAheadBytes = 2 << 10
+	// effectsAheadBytes fit in the processor's first cache.
+	effectsAheadBytes = 16 << 10
 )
 
 // Apply carries out effects from Pending.Commit or Snapshot.Chunk, which may be
@@ -23,11 +25,21 @@ func (sh *Bank) Apply(effects []byte) error {
 }
 
 func (sh *Bank) apply(effects []byte) error {
+	if err := sh.admit(effects); err != nil {
+		return err
+	}
+	sh.drainBacklog()
+	sh.applier.run(effects)
+	return nil
+}
+
+// admit checks effects, and counts them as unsaved.
+func (sh *Bank) admit(effects []byte) error {
 	if sh.applier == nil {
 		sh.applier = &applier{Bank: sh}
 	}
-	sh.applier.ahead.Batch.Bytes(effects[:min(len(effects), patchAheadBytes)]) // which came some milliseconds ago
-	sh.applier.ahead.Batch.Load()
+	sh.applier.batch.Bytes(effects[:min(len(effects), effectsAheadBytes)]) // which came some milliseconds ago
+	sh.applier.batch.Load()
 	for rest := effects; len(rest) > 0; {
 		number, body, after, ok := cutTransaction(rest)
 		if !ok || number < sh.bounds.First || number >= sh.bounds.End || !wellFormed(body) {
@@ -38,17 +50,22 @@ func (sh *Bank) apply(effects []byte) error {
 	if sh.blank = false; !sh.unsaved.Load() {
 		sh.unsaved.Store(true)
 	}
-	sh.applier.run(effects)
+	sh.loggedBytes += int64(len(effects))
+	// What an erasure has left is used again before new memory is, even if no checkpoint ever comes.
+	for steps := 2 + len(effects)/1024; steps > 0 && sh.store.budget.freeDiscarded(false); {
+		steps--
+	}
 	return nil
 }
 
-// An applier is the loop's memory for applying a bank's effects.
+// An applier is one goroutine's memory for applying a bank's effects.
 type applier struct {
 	*Bank
 	account  account
-	ahead    Lookahead
+	batch    prefetch.Batch
 	upcoming []upcomingWrite
-	held     *slot // whose transaction is under way
+	held     *slot   // whose transaction is under way
+	written  []*slot // whose active memtables it has begun
 }
 
 type upcomingWrite struct {
@@ -56,62 +73,104 @@ type upcomingWrite struct {
 	name   table.Name
 	value  int // its offset in the record
 	slot   *slot
-	last   bool // of its transaction
+	old    table.Ref // a guess
+	last   bool      // of its transaction
 }
 
-// appliedBytes returns about the size of the record that it leaves in memory, if the old value is there.
-func (w *upcomingWrite) appliedBytes() int {
-	if w.record.operation() == opPatch {
-		return w.value + 1 + delta.Delta(w.record[w.value:]).Size()
+// appliedBytes returns about the size of what a record leaves in memory, if the old value is there. It takes the value's offset.
+func (r record) appliedBytes(value int) int {
+	if r.operation() == opPatch {
+		return value + 1 + delta.Delta(r[value:]).Size()
 	}
-	return len(w.record)
+	return len(r)
 }
 
 func (a *applier) run(effects []byte) {
-	b := &a.store.budget
-	a.loggedBytes += int64(len(effects))
-	// What an erasure has left is used again before new memory is, even if no checkpoint ever comes.
-	for steps := 2 + len(effects)/1024; steps > 0 && b.freeDiscarded(false); {
-		steps--
-	}
 	for len(effects) > 0 {
 		number, body, rest, _ := cutTransaction(effects)
 		s := a.slot(number) // no other is held here, as this may take the bank's lock
-		prefetch.Value(&a.ahead.Batch, s.front())
 		for len(body) > 0 {
-			name, value, end := table.Layout(body)
-			a.upcoming = append(a.upcoming, upcomingWrite{})
-			w := &a.upcoming[len(a.upcoming)-1]
-			w.name = b.name(Space(body[name]), body[name+1:value])
-			w.record, w.value, w.slot, w.last = body[:end:end], value, s, end == len(body)
-			a.ahead.add(s, w.name.Hash, patchAheadBytes)
-			if body = body[end:]; len(a.upcoming) == aheadRecords {
+			r := firstRecord(body)
+			body = body[len(r):]
+			if a.notePurge(r); a.add(s, r, len(body) == 0) == aheadRecords {
 				a.flush()
 			}
 		}
-		if effects = rest; a.held != nil || len(a.upcoming) >= aheadRecords/2 || len(effects) == 0 {
+		if effects = rest; a.held != nil || len(a.upcoming) >= aheadRecords/2 {
 			a.flush()
 		}
 	}
-	a.heldBytes += a.account.bytes[dirtyClass]
+	a.finish()
+}
+
+// add takes the next write, and returns how many await a flush.
+func (a *applier) add(s *slot, r record, last bool) int {
+	if n := len(a.upcoming); n == 0 || a.upcoming[n-1].slot != s {
+		prefetch.Value(&a.batch, s.front())
+	}
+	name, value, _ := r.layout()
+	a.upcoming = append(a.upcoming, upcomingWrite{})
+	w := &a.upcoming[len(a.upcoming)-1]
+	w.name = a.store.budget.name(Space(r[name]), r[name+1:value])
+	w.record, w.value, w.slot, w.last = r, value, s, last
+	return len(a.upcoming)
+}
+
+// finish applies what is left, and counts the memory that all has taken.
+func (a *applier) finish() {
+	a.flush()
+	a.heldBytes.Add(a.account.bytes[dirtyClass])
 	a.settle(&a.account)
 }
 
-// flush applies the upcoming writes.
-func (a *applier) flush() {
-	a.ahead.Batch.Load()
-	for i := range a.upcoming {
-		w := &a.upcoming[i]
-		a.account.blocks.Expect(a.store.budget.heap, &a.ahead.Batch, w.appliedBytes(), patchAheadBytes)
+// takeWritten returns the slots that it has written first, and forgets them. The applier may be nil.
+func (a *applier) takeWritten() (written []*slot) {
+	if a != nil {
+		written, a.written = a.written, make([]*slot, 0, len(a.written))
 	}
-	for i := range a.upcoming {
-		if w := &a.upcoming[i]; w.last && w.slot.tail != nil {
-			prefetch.Value(&a.ahead.Batch, w.slot.tail)
+	return written
+}
+
+// reset is for a bank that has been erased. The applier may be nil.
+func (a *applier) reset() {
+	if a != nil {
+		a.written = nil
+		a.store.budget.heap.Flush(&a.account.blocks)
+	}
+}
+
+// flush applies the upcoming writes. Each step toward their old records is taken for all before the next, as in a
+// Lookahead. Whole records are loaded only a few writes ahead, as the processor drops what it has no room to wait for.
+func (a *applier) flush() {
+	const recordsAhead = 6
+	var reader table.Reader
+	batch, upcoming := &a.batch, a.upcoming
+	batch.Load()
+	for i := range upcoming {
+		w := &upcoming[i]
+		w.slot.Read(&reader)
+		if reader.ExpectPlace(batch, w.name.Hash); w.last && w.slot.tail != nil {
+			prefetch.Value(batch, w.slot.tail)
 		}
 	}
-	a.ahead.Load()
-	for i := range a.upcoming {
-		w := &a.upcoming[i]
+	batch.Load()
+	for i := range upcoming {
+		w := &upcoming[i]
+		w.slot.Read(&reader)
+		if w.old = reader.Guess(w.name.Hash); w.old != 0 {
+			w.old.Expect(batch, 1)
+		} else {
+			a.account.blocks.Expect(a.store.budget.heap, batch, len(w.record), prefetch.LineBytes)
+		}
+	}
+	for i, loaded := 0, 0; i < len(upcoming); i++ {
+		for ; loaded < min(i+recordsAhead, len(upcoming)); loaded++ {
+			if old := upcoming[loaded].old; old != 0 {
+				old.Expect(batch, patchAheadBytes)
+			}
+		}
+		batch.Load()
+		w := &upcoming[i]
 		if a.held == nil {
 			a.begin(w.slot)
 		}
@@ -145,9 +204,6 @@ func (a *applier) write(w *upcomingWrite) {
 		r = a.account.record
 	} else if s.gaps.tree != nil {
 		s.gaps.split(r)
-	}
-	if space == Members {
-		a.notePurge(r)
 	}
 	s.write(at, space, r)
 }

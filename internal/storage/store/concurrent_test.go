@@ -208,6 +208,10 @@ func playToACrowd(t *testing.T, seed uint64, script *script) {
 		s.TendMemory()
 		return nil
 	})
+	repeat("the backlog", func() error {
+		live.Load().ApplyBacklog()
+		return nil
+	})
 	repeat("a preload", func() error { return live.Load().Preload() })
 	repeat("a power cut", func() error {
 		least := int(saved.Load())
@@ -220,7 +224,7 @@ func playToACrowd(t *testing.T, seed uint64, script *script) {
 	random, saving := rand.New(rand.NewPCG(seed, 1)), make(chan struct{}, 1)
 	for n := 1; n < len(script.effects) && !ended.Load(); n++ {
 		sh := live.Load()
-		check(sh.Apply(script.effects[n]))
+		check(applyOrDefer(sh, script.effects[n], n))
 		applied.Store(int64(n))
 		switch draw := random.IntN(1000); {
 		case draw < 60:

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/storage/keycount"
 )
 
 func check(err error) {
@@ -28,6 +29,14 @@ func noise(length int) string {
 func openShard(s *Store, slots topology.SlotRange) *Bank {
 	sh, _, err := s.Shard(slots)
 	return must(sh, err)
+}
+
+// applyOrDefer takes turns between the two, as a replica does that leads now and then.
+func applyOrDefer(sh *Bank, effects []byte, turn int) error {
+	if turn/8%2 == 0 {
+		return sh.Apply(effects)
+	}
+	return sh.Defer(effects, keycount.Count{}, 4<<10)
 }
 
 // appendPut appends a transaction that puts one key.

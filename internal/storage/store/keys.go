@@ -11,10 +11,16 @@ func (sh *Bank) Keys() *keycount.Counter { return &sh.keys }
 // ApplyCounted is Apply for effects that are known to change the number of keys by so much.
 func (sh *Bank) ApplyCounted(effects []byte, change keycount.Count) error {
 	err := sh.apply(effects)
-	if err == nil && change != (keycount.Count{}) {
-		sh.keys.Add(change)
+	if err == nil {
+		sh.countKeys(change)
 	}
 	return err
+}
+
+func (sh *Bank) countKeys(change keycount.Count) {
+	if change != (keycount.Count{}) {
+		sh.keys.Add(change)
+	}
 }
 
 // EachKey visits the keys of some space in every slot, from one up to another, until visit returns

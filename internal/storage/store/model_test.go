@@ -42,6 +42,8 @@ type heldSnapshot struct {
 
 // A model drives a shard with random operations, and checks it against maps.
 type model struct {
+	applies int
+
 	t      *testing.T
 	random *rand.Rand
 	crash  func(*Store) *Store
@@ -317,7 +319,8 @@ func (m *model) apply() {
 	if m.random.IntN(2) == 0 {
 		m.shard.Forget(m.slot(), func() bool { return m.random.IntN(4) > 0 })
 	}
-	check(m.shard.Apply(effects))
+	check(applyOrDefer(m.shard, effects, m.applies))
+	m.applies++
 	check(m.shard.Damage())
 	clear(effects)
 	m.pending.Release(tag)

@@ -13,7 +13,7 @@ type PointLookup struct {
 	Known         bool
 	Header, Value []byte
 
-	budget    *budget
+	bank      *Bank
 	slot      *slot
 	reader    table.Reader
 	name, key table.Name // the key is zero if only the header is wanted
@@ -42,7 +42,7 @@ func (gs *Glances) Add(sh *Bank, number topology.Slot, name, key []byte, wanted 
 func (gs *Glances) AddHeader(sh *Bank, number topology.Slot, name []byte) {
 	gs.All = append(gs.All, PointLookup{})
 	g := &gs.All[len(gs.All)-1]
-	g.budget, g.slot, g.name, g.wanted = &sh.store.budget, sh.slot(number), sh.store.budget.name(Headers, name), true
+	g.bank, g.slot, g.name, g.wanted = sh, sh.slot(number), sh.store.budget.name(Headers, name), true
 	prefetch.Value(&gs.Batch, g.slot.top())
 }
 
@@ -62,7 +62,9 @@ func (gs *Glances) Take(buf []byte) []byte {
 	batch.Load()
 	for i := range all {
 		g := &all[i]
-		g.slot.Read(&g.reader)
+		if g.slot.Read(&g.reader); g.key.Hash != 0 && g.bank.BacklogBytes() > 0 {
+			g.reader = table.Reader{}
+		}
 		if g.reader.ExpectPlace(batch, g.name.Hash); g.key.Hash != 0 {
 			g.reader.ExpectPlace(batch, g.key.Hash)
 		}
@@ -81,7 +83,7 @@ func (gs *Glances) Take(buf []byte) []byte {
 	for i := range all {
 		if g := &all[i]; g.wanted {
 			if buf = g.take(buf); g.unlisted {
-				g.listHash = g.budget.name(lists, groupOf(g.key.Key)).Hash
+				g.listHash = g.bank.store.budget.name(lists, groupOf(g.key.Key)).Hash
 				g.reader.ExpectPlace(batch, g.listHash)
 			}
 		}
@@ -157,7 +159,7 @@ func (g *PointLookup) settled(name table.Name) (value []byte, known bool) {
 // absentFromList reads the list where it lies. Searching one is safe whatever its bytes are.
 func (g *PointLookup) absentFromList() bool {
 	l, width := findList(g.key.Key, func(group []byte) (list, bool) {
-		kind, value := g.reader.Get(g.budget.name(lists, group), true)
+		kind, value := g.reader.Get(g.bank.store.budget.name(lists, group), true)
 		return value, kind != 0
 	})
 	listed, _ := g.slot.listedIn(l, width, g.key.Key)

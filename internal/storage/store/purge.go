@@ -33,7 +33,7 @@ const purgeFile, stagedPurgeFile, logPurgeFile = "purge-due", "purge-due-after-c
 var errNoRoomToPurge = errors.New("the disk has too little room to write it again")
 
 func isTombstone(r record) bool {
-	return r.space() == Members && r.operation() == opPut && bytes.HasPrefix(r.key(), []byte(TombstonePrefix))
+	return r.operation() == opPut && r.space() == Members && bytes.HasPrefix(r.key(), []byte(TombstonePrefix))
 }
 
 // OutboxPrefix begins the key in Members of a send, which goes on with seven bytes of a number that is at least its date times SendsPerMilli.
@@ -42,14 +42,14 @@ const OutboxPrefix = "\x00\x00\x00\x00\x00\x00\x00\x00\x81"
 // SendsPerMilli leaves that number within seven bytes.
 const SendsPerMilli = 1 << 10
 
-// notePurge takes a record of Members as it is applied. A send stays for a while after it has run, so a purge
+// notePurge takes each record as it is applied. A send stays for a while after it has run, so a purge
 // may come too early for one whose receiver was erased. The deletion of any from before an erasure calls for another.
 func (sh *Bank) notePurge(r record) {
 	if isTombstone(r) {
 		_, valueAt, end := r.layout()
 		atMillis, _ := binary.Uvarint(r[valueAt:end])
 		sh.tombstone, sh.erasedAtMillis = true, max(sh.erasedAtMillis, atMillis)
-	} else if r.operation() == opDelete && bytes.HasPrefix(r.key(), []byte(OutboxPrefix)) {
+	} else if r.operation() == opDelete && r.space() == Members && bytes.HasPrefix(r.key(), []byte(OutboxPrefix)) {
 		var number [8]byte
 		copy(number[1:], r.key()[len(OutboxPrefix):])
 		sentMillis := max(binary.BigEndian.Uint64(number[:])/SendsPerMilli, 1)

@@ -303,12 +303,20 @@ func (r *Reader) ExpectPlace(batch *prefetch.Batch, hash uint64) {
 
 // ExpectRecord adds the second, which is up to so many bytes of the record. It reports whether there seems to be one.
 func (r *Reader) ExpectRecord(batch *prefetch.Batch, hash uint64, bytes int) bool {
+	ref := r.Guess(hash)
+	if ref != 0 {
+		ref.Expect(batch, bytes)
+	}
+	return ref != 0
+}
+
+// Guess returns what is probably the record of a name with some hash, or zero. It is good only for Ref.Expect.
+func (r *Reader) Guess(hash uint64) Ref {
 	x := r.index
 	for i, left := x.home(hash), len(x); left > 0 && x.load(i) != 0; i, left = x.after(i), left-1 {
-		if e := x.load(i); e != 0 && (e^hash)>>hashShift == 0 {
-			RefIn(e).Expect(batch, bytes)
-			return true
+		if e := x.load(i); (e^hash)>>hashShift == 0 {
+			return RefIn(e)
 		}
 	}
-	return false
+	return 0
 }
