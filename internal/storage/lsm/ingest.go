@@ -122,7 +122,11 @@ func (b *tableBatch) begin(bank int) error {
 	if err != nil {
 		return err
 	}
-	b.tables[bank].Writer, b.paths = sstable.NewWriter(objstorageprovider.NewFileWritable(file), b.base.table), append(b.paths, path)
+	options := b.base.table
+	if b.base.plainTables > 0 {
+		options.Compression = sstable.NoCompression
+	}
+	b.tables[bank].Writer, b.paths = sstable.NewWriter(objstorageprovider.NewFileWritable(file), options), append(b.paths, path)
 	return b.tables[bank].Set(SpanOfBanks(bank, bank).Start, nil)
 }
 
@@ -159,6 +163,24 @@ func (b *tableBatch) finish() (err error) {
 		if t.Writer != nil {
 			err = cmp.Or(err, t.Close())
 		}
+		if t.Writer != nil && err == nil {
+			err = b.base.judgeCompression(t.Writer)
+		}
 	}
 	return err
+}
+
+// judgeCompression has the next few tables written plain, if a large one has hardly shrunk. Merges always compress.
+func (p *Pebble) judgeCompression(closed *sstable.Writer) error {
+	const leastBytes, untried = 1 << 20, 7
+	table, err := closed.Metadata()
+	if err != nil {
+		return err
+	}
+	if of := &table.Properties; p.plainTables > 0 {
+		p.plainTables--
+	} else if of.DataSize >= leastBytes && of.DataSize > (of.RawKeySize+of.RawValueSize)*7/8 {
+		p.plainTables = untried
+	}
+	return nil
 }

@@ -236,10 +236,12 @@ type Pebble struct {
 	table   sstable.WriterOptions
 	reading sstable.ReaderOptions
 	depth   int32
-	opened  atomic.Bool
-	awaited atomic.Bool // by a caller of Compact
-	layers  atomic.Int32
-	probes  atomic.Int64 // of those layers, since they were last merged
+	// plainTables are yet to be written without compression. Only Write uses it, of which there is one at a time.
+	plainTables int
+	opened      atomic.Bool
+	awaited     atomic.Bool // by a caller of Compact
+	layers      atomic.Int32
+	probes      atomic.Int64 // of those layers, since they were last merged
 }
 
 // DB returns Pebble itself.
