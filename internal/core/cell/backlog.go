@@ -29,7 +29,7 @@ func (c *Cell) applyPayload(p *sequencer.Payload) error {
 func (c *Cell) tickBacklog(now time.Duration, saves bool) (short bool) {
 	b, bank := &c.saving.backlog, c.store()
 	bytes := bank.BacklogBytes()
-	short = bytes <= c.backlogBytes()/8 || bank.DirtyBytes() > c.limits.DirtyBytes
+	short = bytes <= c.backlogBytes()/8 || bank.DirtyBytes() > c.limits.DirtyBytes*11/8 // which is just short of savingLags
 	due := bytes >= c.backlogBytes() || now >= b.at || saves && !short
 	if due || bytes == 0 {
 		b.at = now + c.limits.CheckpointInterval/8
