@@ -13,6 +13,7 @@ const backlogBytes = 8 << 20
 // backlog is the state of that work.
 type backlog struct {
 	busy bool
+	runs int           // that the next checkpoint has waited for
 	at   time.Duration // when it is due at the latest, so that a patch that does not fit is soon found
 }
 
@@ -25,18 +26,25 @@ func (c *Cell) applyPayload(p *sequencer.Payload) error {
 	return c.store().Defer(p.Effects, p.Keys, 2*c.backlogBytes())
 }
 
-// tickBacklog reports whether a checkpoint may begin, which has to apply what is left on the loop.
-func (c *Cell) tickBacklog(now time.Duration, saves bool) (short bool) {
+// tickBacklog is told whether a checkpoint is due, and reports whether it may begin. What is left is applied on the
+// loop, so it first waits for a run or two, each shorter than the last.
+func (c *Cell) tickBacklog(now time.Duration, saves bool) (ready bool) {
+	const mostRuns = 2
 	b, bank := &c.saving.backlog, c.store()
 	bytes := bank.BacklogBytes()
-	short = bytes <= c.backlogBytes()/8 || bank.DirtyBytes() > c.limits.DirtyBytes*11/8 // which is just short of savingLags
-	due := bytes >= c.backlogBytes() || now >= b.at || saves && !short
-	if due || bytes == 0 {
-		b.at = now + c.limits.CheckpointInterval/8
-	}
-	if due && bytes > 0 && !b.busy {
-		b.busy = true
+	switch due := saves || bytes >= c.backlogBytes() || now >= b.at; {
+	case !due:
+	case bytes <= c.backlogBytes()/64 || saves && b.runs >= mostRuns && !b.busy: // so little is not worth waking a worker
+		bank.DrainBacklog()
+		bytes, b.runs, ready = 0, 0, saves
+	case !b.busy:
+		if b.busy = true; saves {
+			b.runs++
+		}
 		c.env.Background(bank.ApplyBacklog, func() { b.busy = false })
 	}
-	return short
+	if bytes == 0 || b.busy {
+		b.at = now + c.limits.CheckpointInterval/8
+	}
+	return ready
 }

@@ -28,7 +28,7 @@ func (sh *Bank) apply(effects []byte) error {
 	if err := sh.admit(effects); err != nil {
 		return err
 	}
-	sh.drainBacklog()
+	sh.DrainBacklog()
 	sh.applier.run(effects)
 	return nil
 }

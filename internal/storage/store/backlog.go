@@ -159,7 +159,8 @@ func (sh *Bank) ApplyBacklog() {
 	}
 }
 
-func (sh *Bank) drainBacklog() {
+// DrainBacklog applies all of it, without a rest.
+func (sh *Bank) DrainBacklog() {
 	for sh.BacklogBytes() > 0 {
 		sh.stepBacklog()
 	}

@@ -81,7 +81,7 @@ func (sh *Bank) Supply(key, value []byte) bool { return sh.flaws.Supply(key, val
 // Forfeit makes a bank that nobody is reading stand for data that could not be had. Until it
 // is erased, whatever it would have to read from disk is damaged, also after a restart.
 func (sh *Bank) Forfeit() {
-	sh.drainBacklog()
+	sh.DrainBacklog()
 	sh.mu.Lock()
 	defer sh.mu.Unlock()
 	sh.forfeit.Store(true)

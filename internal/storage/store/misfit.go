@@ -67,7 +67,7 @@ func (sh *Bank) Misfit() bool { return sh.misfits.found.Load() }
 
 // Excuse forgets the misfits that were found, and names in order the markers that are no news.
 func (sh *Bank) Excuse(names []NameHash) {
-	sh.drainBacklog()
+	sh.DrainBacklog()
 	for _, bank := range sh.banks {
 		bank.misfits.excused.Store(&names)
 	}

@@ -60,7 +60,7 @@ type Snapshot struct {
 // Snapshot captures the shard, without copying its data.
 func (sh *Bank) Snapshot() *Snapshot {
 	sn := &Snapshot{shard: sh, bounds: sh.bounds, date: sh.date.Load(), misfits: &sh.misfits, sweep: history.Sweep{Marks: history.Marks{}, Pacer: pace.None{}}}
-	sh.drainBacklog()
+	sh.DrainBacklog()
 	sh.mu.Lock()
 	defer sh.mu.Unlock()
 	sh.eachSlot(func(s *slot) {
