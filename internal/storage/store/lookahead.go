@@ -35,7 +35,8 @@ func (p *Pending) Expect(l *Lookahead, number topology.Slot, space Space, key []
 	prefetch.Value(&l.Batch, p.bucket(pendingHash(number, name)))
 	switch space {
 	case Records:
-		l.expected = append(l.expected, expectedRecord{s, b.name(lists, groupOf(key)).Hash, 2 * prefetch.LineBytes, true})
+		l.expected = append(l.expected, expectedRecord{s, name.Beside(byte(History)).Hash, patchAheadBytes, true},
+			expectedRecord{s, b.name(lists, groupOf(key)).Hash, 2 * prefetch.LineBytes, true})
 	case Outcomes:
 		p.key = appendEntryKey(p.key[:0], number, key)
 		p.shard.outcomes.Load().Expect(&l.Batch, p.key)

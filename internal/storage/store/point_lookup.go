@@ -72,8 +72,8 @@ func (gs *Glances) Take(buf []byte) []byte {
 	batch.Load()
 	for i := range all {
 		g := &all[i]
-		if g.reader.ExpectRecord(batch, g.name.Hash, glanceAheadBytes); g.key.Hash != 0 {
-			g.reader.ExpectRecord(batch, g.key.Hash, glanceAheadBytes)
+		if g.reader.ExpectRecord(batch, g.name.Hash, glanceAheadBytes); g.key.Hash != 0 && !g.reader.ExpectRecord(batch, g.key.Hash, glanceAheadBytes) {
+			g.reader.ExpectRecord(batch, g.key.Beside(byte(History)).Hash, glanceAheadBytes)
 		}
 	}
 	batch.Load()
@@ -125,7 +125,7 @@ func (g *PointLookup) take(buf []byte) []byte {
 	if g.Header, buf = copyOut(buf, header); g.key.Hash != 0 {
 		value, hotKnown := g.settled(g.key)
 		if value == nil {
-			old, oldKnown := g.settled(table.NewName(g.key.Hash, byte(History), g.key.Key)) // which has no patches
+			old, oldKnown := g.settled(g.key.Beside(byte(History))) // which has no patches
 			g.unlisted = known && hotKnown && !oldKnown
 			value, hotKnown = old, old != nil || hotKnown && oldKnown
 		}

@@ -43,6 +43,10 @@ type Name struct {
 // NewName returns the name of a key in a space.
 func NewName(hash uint64, space byte, key []byte) Name { return Name{hash&^0xff | uint64(space), key} }
 
+// Beside returns the name of the same key in another space. It lies beside this one in the index, so looking
+// for both costs one wait for memory, and yet neither's record is read for the other.
+func (n Name) Beside(space byte) Name { return NewName(n.Hash^1<<hashShift, space, n.Key) }
+
 // Space returns the name's.
 func (n Name) Space() byte { return byte(n.Hash) }
 
