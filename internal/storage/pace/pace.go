@@ -39,11 +39,14 @@ type Pacer struct {
 	urgency    func() float64
 	disk       allowance
 	processors chan struct{}
+	// appliers are apart from those, whose holders may be resting between steps on the disk.
+	appliers chan struct{}
 }
 
 // New is told how urgent checkpoints and merges are, from zero to one.
 func New(checkpoints, merges func() float64) *Pacer {
 	p := &Pacer{urgency: checkpoints, processors: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2))}
+	p.appliers = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/3))
 	p.Upkeep = &Upkeep{pacer: p, urgency: merges}
 	return p
 }
@@ -112,15 +115,21 @@ func (a *allowance) step(parts float64, work func()) {
 	a.charge(time.Since(began), parts)
 }
 
-// A Spell is a long piece of work's hold on a processor. Half of them can be held at once.
+// A Spell is a long piece of work's hold on a processor.
 type Spell struct {
 	pacer *Pacer // nil if it holds none
+	of    chan struct{}
 	began time.Time
 }
 
-// Begin waits for a processor, which End gives back.
-func (p *Pacer) Begin() *Spell {
-	s := new(Spell)
+// Begin waits for one of half the processors, which End gives back.
+func (p *Pacer) Begin() *Spell { return p.begin(p.processors) }
+
+// BeginApplying waits for one of another third, for work that needs no disk.
+func (p *Pacer) BeginApplying() *Spell { return p.begin(p.appliers) }
+
+func (p *Pacer) begin(of chan struct{}) *Spell {
+	s := &Spell{of: of}
 	if !p.Instant {
 		s.take(p)
 	}
@@ -130,7 +139,7 @@ func (p *Pacer) Begin() *Spell {
 // take gives up on holders that are waiting for the disk, perhaps for the very room that this work would free.
 func (s *Spell) take(p *Pacer) {
 	select {
-	case p.processors <- struct{}{}:
+	case s.of <- struct{}{}:
 		s.pacer, s.began = p, time.Now()
 	case <-time.After(maxRest):
 	}
@@ -149,7 +158,7 @@ func (s *Spell) Breathe() {
 // End ends the spell.
 func (s *Spell) End() {
 	if s.pacer != nil {
-		<-s.pacer.processors
+		<-s.of
 		s.pacer = nil
 	}
 }

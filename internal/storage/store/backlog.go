@@ -26,7 +26,8 @@ type backlog struct {
 
 	applying sync.Mutex // guards the rest, and is held for one step at a time
 	sealed   writeBatch
-	done     int // of those
+	batches  atomic.Uint64 // that have been applied
+	done     int           // of those
 	applier  *applier
 	scratch  []queuedWrite
 }
@@ -152,9 +153,9 @@ func (sh *Bank) BacklogBytes() int64 { return sh.backlog.bytes.Load() }
 
 // ApplyBacklog applies about as much as has been deferred so far. Any goroutine may call it.
 func (sh *Bank) ApplyBacklog() {
-	spell := sh.store.pace.Begin()
+	spell := sh.store.pace.BeginApplying()
 	defer spell.End()
-	for sh.stepBacklog() {
+	for batches := sh.backlog.batches.Load(); sh.stepBacklog() && sh.backlog.batches.Load() == batches; { // the loop may end this one
 		spell.Breathe()
 	}
 }
@@ -202,6 +203,7 @@ func (sh *Bank) stepBacklog() (more bool) {
 	}
 	sh.count(dirtyClass, -batch.recordBytes)
 	b.bytes.Add(-batch.boundBytes)
+	b.batches.Add(1)
 	batch.reset()
 	b.done = 0
 	return false
