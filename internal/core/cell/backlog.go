@@ -10,6 +10,9 @@ import (
 // as much, which takes some 20 ms to apply when it comes to lead.
 const backlogBytes = 8 << 20
 
+// briefBytes take the loop about 0.1 ms, which is not worth waking a worker for.
+const briefBytes = 128 << 10
+
 // backlog is the state of that work.
 type backlog struct {
 	busy bool
@@ -34,7 +37,7 @@ func (c *Cell) tickBacklog(now time.Duration, saves bool) (ready bool) {
 	bytes := bank.BacklogBytes()
 	switch due := saves || bytes >= c.backlogBytes() || now >= b.at; {
 	case !due:
-	case bytes <= c.backlogBytes()/64 || saves && b.runs >= mostRuns && !b.busy: // so little is not worth waking a worker
+	case bytes <= min(briefBytes, c.backlogBytes()/2) || saves && b.runs >= mostRuns && !b.busy:
 		bank.DrainBacklog()
 		bytes, b.runs, ready = 0, 0, saves
 	case !b.busy:
