@@ -12,6 +12,7 @@ This index is generated from the files' titles, by `go test ./test/manual -updat
 - [Admission by cost](decisions/admission-by-cost.md)
 - [Admission: one window at the socket](decisions/admission.md)
 - [Another cluster's backup only adds users](decisions/another-clusters-backup-only-adds.md)
+- [The audit trail](decisions/audit-trail.md)
 - [Backups without a stop](decisions/backups.md)
 - [Disks that fail as real ones do](decisions/bad-disks.md)
 - [Bad links, slow partners, and a write's tail](decisions/bad-links-and-slow-partners.md)
@@ -44,6 +45,7 @@ This index is generated from the files' titles, by `go test ./test/manual -updat
 - [The fault model in the simulation](decisions/fault-model-in-simulation.md)
 - [The format rises on an order](decisions/finishing-an-upgrade.md)
 - [A first write to a key that names no region](decisions/first-writes.md)
+- [A follower's backlog](decisions/followers-backlog.md)
 - [Forgetful disks: a floor and a generation, not a new member](decisions/forgetful-disks.md)
 - [One format for the cluster, which rises by itself](decisions/formats.md)
 - [Forwarded writes: the lane says how they ended](decisions/forwarding.md)
@@ -59,7 +61,9 @@ This index is generated from the files' titles, by `go test ./test/manual -updat
 - [Importing from a source that is in use](decisions/import.md)
 - [Manifests for Kubernetes](decisions/kubernetes.md)
 - [Large writes: a connection for leases, and a probe before ordering](decisions/large-writes.md)
+- [Leads avoid machines that stall](decisions/leads-avoid-stalls.md)
 - [Leads follow load](decisions/leads-follow-load.md)
+- [Leads that flap](decisions/leads-that-flap.md)
 - [Credentials that change while a node runs](decisions/live-credentials.md)
 - [Checking every answer at 1.5 million operations a second](decisions/load-generator.md)
 - [Who waits for a write to the disk](decisions/log-writes.md)
@@ -99,6 +103,7 @@ This index is generated from the files' titles, by `go test ./test/manual -updat
 - [Sick leaders: one comparison, by the same measure on every member](decisions/sick-leaders.md)
 - [Silent holders: serve a confirmed write, or wait](decisions/silent-holders.md)
 - [What the simulation found](decisions/simulation.md)
+- [Splitting shards](decisions/splitting-shards.md)
 - [Staged copies](decisions/staged-copies.md)
 - [Staged rebuilds](decisions/staged-rebuilds.md)
 - [Work that is done aside, and used afterwards](decisions/stale-work.md)
@@ -148,6 +153,8 @@ This index is generated from the files' titles, by `go test ./test/manual -updat
 - [A review of the tests that were changed](reviews/review-of-changed-tests.md)
 - [Trying to lose a write through copies, founding and drafts](reviews/review-of-copies-and-founding.md)
 - [A second reading of the tests that changed after v0.7.0](reviews/review-of-tests-changed-since-v0.7.0.md)
+- [A second reading of the tests that changed since v0.8.0](reviews/review-of-tests-changed-since-v0.8.0.md)
+- [Review of the fixes of lost writes after v0.8.0](reviews/review-of-the-fixes-after-v0.8.0.md)
 - [A review of the write path](reviews/review-of-the-write-path.md)
 - [Trying to get a wrong answer from the tiers, plain reads, saving and bulk loads](reviews/review-of-tiers-and-reads.md)
 - [Trying the two-tier store](reviews/store-review.md)
@@ -378,6 +385,7 @@ This index is generated from the files' titles, by `go test ./test/manual -updat
 - [A script that named another partition erased its own](bugs/erasure/script-erases-its-own-partition.md)
 - [A send under way revived an erased receiver](bugs/erasure/send-revives-an-erased-receiver.md)
 - [A value that was sent outlasted its receiver's erasure](bugs/erasure/sent-value-outlasts-an-erasure.md)
+- [An erasure by a slower clock was dated before the user's last send](bugs/erasure/slow-clock-predates-an-erasure.md)
 - [What an erasure misses](bugs/erasure/what-an-erasure-misses.md)
 
 ## Bugs: events
@@ -468,6 +476,7 @@ This index is generated from the files' titles, by `go test ./test/manual -updat
 - [Following status only swapped which shards waited](bugs/folders/shards-asked-for-different-folders.md)
 - [The simulation's operator never emptied an earlier founding's folders](bugs/folders/simulated-operator-kept-an-earlier-founding.md)
 - [Any snapshot from a node's latest run passed for its folder](bugs/folders/snapshots-from-the-latest-run.md)
+- [Splits together with orders that give up data](bugs/folders/splits-after-a-loss.md)
 - [A stale folder passed for its node's last](bugs/folders/stale-folder-passes-for-the-last.md)
 - [A shard that started empty used its old epochs again](bugs/folders/start-empty-reuses-epochs.md)
 - [Status offered only `vouch`](bugs/folders/status-offered-only-vouch.md)
@@ -525,6 +534,7 @@ This index is generated from the files' titles, by `go test ./test/manual -updat
 - [The fine print that excused a loss](bugs/operations/fine-print.md)
 - [Status was healthy before a replica was back in its zone](bugs/operations/healthy-before-a-replica-is-back.md)
 - [`INFO` killed a node that waited for its volume](bugs/operations/info-kills-a-waiting-node.md)
+- [One missing claim stopped other pods, and the note's volume was too small](bugs/operations/kubernetes-missing-claim-and-small-note.md)
 - [A rollout took a region's quorum, and a new disk left its zone](bugs/operations/kubernetes-rollouts-and-claims.md)
 - [`INFO` said `loading:0` while a node was loading](bugs/operations/loading-node-says-it-is-not.md)
 - [A new cluster of many shards is ready late (open)](bugs/operations/many-shards-are-ready-late.md)
@@ -742,6 +752,7 @@ This index is generated from the files' titles, by `go test ./test/manual -updat
 - [Bug: one `redis-cli --rdb` stopped a following import](bugs/transfer/snapshot-download-stops-an-import.md)
 - [Interrupted exports kept backups out for an hour](bugs/transfer/stopped-exports-block-backups.md)
 - [A stream of Redis 6 never compared equal](bugs/transfer/stream-of-redis-6-never-equal.md)
+- [A failover hid from an import that a primary had come and gone](bugs/transfer/successor-hides-a-lost-primary.md)
 
 ## Bugs: upgrades
 
