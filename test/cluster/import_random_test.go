@@ -96,9 +96,12 @@ func (w world) keysAndValues(client *redis.Client, prefix string) map[string]str
 			case "set":
 				value = sorted(do("SMEMBERS", key), 1)
 			case "hash":
-				if value = sorted(do("HGETALL", key), 2); do("HLEN", key) == int64(0) { // as Valkey's COPY can make
+				fields := do("HKEYS", key).([]any)
+				if len(fields) == 0 { // as Valkey's COPY can make
 					continue
 				}
+				slices.SortFunc(fields, func(a, b any) int { return strings.Compare(a.(string), b.(string)) })
+				value = fmt.Sprint(sorted(do("HGETALL", key), 2), do(append([]any{"HPEXPIRETIME", key, "FIELDS", len(fields)}, fields...)...))
 			case "zset":
 				words := do("ZRANGE", key, 0, -1, "WITHSCORES").([]any)
 				for i := 1; i < len(words); i += 2 {
@@ -134,21 +137,6 @@ func withoutIncidentals(reply any) any {
 	return kept
 }
 
-// expiringFields returns the hashes that have any with long to live. It deletes those that the source
-// still dumps with other expiring fields, as there is no telling when it will drop them.
-func (m *move) expiringFields() (keys []string) {
-	const dumpedWithExpiries = "\x16"
-	for _, key := range m.source.Keys(m.Context(), "*").Val() {
-		left := m.source.HPTTL(m.Context(), key, m.source.HKeys(m.Context(), key).Val()...).Val()
-		if slices.ContainsFunc(left, func(millis int64) bool { return millis > 60_000 }) {
-			keys = append(keys, key)
-		} else if strings.HasPrefix(m.source.Dump(m.Context(), key).Val(), dumpedWithExpiries) {
-			m.there("DEL", key)
-		}
-	}
-	return keys
-}
-
 func TestAnImportFollowsRandomCommands(t *testing.T) {
 	w := startForImports(t)
 	for seed := range uint64(*importSeeds) {
@@ -166,34 +154,20 @@ func TestAnImportFollowsRandomCommands(t *testing.T) {
 			if write(1500); seed%2 == 1 {
 				run.kill()
 				write(200)
-				run = m.follow("--db", "0", "--skip")
+				run = m.follow("--db", "0")
 			}
 			for range 300 {
 				write(5)
 				time.Sleep(time.Millisecond) // so that copies come between the writes
 			}
 			time.Sleep(50 * time.Millisecond) // for the short times to live
-			unfit := m.expiringFields()
-			if seed%4 == 0 {
-				for ; len(unfit) > 0; unfit = unfit[1:] {
-					m.there("DEL", unfit[0])
-				}
-			}
-			if run.cutOver(); len(unfit) > 0 && seed%2 == 0 {
-				run.expect(false, "a hash whose fields expire").neverSaid("Cut over", "equals the source")
-				run = m.follow("--db", "0", "--skip").cutOver()
-			}
-			if len(unfit) == 0 {
-				run.expect(true, "has every change", equals)
-			} else {
-				run.expect(true, fmt.Sprint("equals the source, but for the ", len(unfit), " key")).neverSaid("has every change")
-			}
+			run.cutOver().expect(true, "has every change", equals)
 			got, want := m.keysAndValues(m.at(usWest), prefix), m.keysAndValues(m.source.Client, prefix)
 			if len(want) == 0 {
 				m.Fatal("the source has no key")
 			}
 			for _, key := range slices.Concat(slices.Collect(maps.Keys(got)), slices.Collect(maps.Keys(want))) {
-				if got[key] != want[key] && !slices.Contains(unfit, key) {
+				if got[key] != want[key] {
 					m.Fatalf("%s is\n%s, and in the source\n%s", key, got[key], want[key])
 				}
 			}

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/homestead-db/homestead/internal/redis/resp"
@@ -62,13 +63,17 @@ func (r referee) compare(words []string, got, want resp.Value) {
 	case "hscan", "sscan", "zscan":
 		// Steps differ; checkScan compares whole walks.
 		a, b = a[:1], b[:1]
-	case "ttl", "expiretime", "pttl", "pexpiretime":
+	case "ttl", "expiretime", "pttl", "pexpiretime", "httl", "hexpiretime", "hpttl", "hpexpiretime":
 		slack := int64(60)
-		if words[0][0] == 'p' {
+		if strings.Contains(words[0][:2], "p") {
 			slack *= 1000
 		}
-		if got.Int > 0 && want.Int > 0 && max(got.Int-want.Int, want.Int-got.Int) <= slack {
-			return
+		for i := range min(len(a), len(b)) {
+			x, _ := strconv.ParseInt(strings.TrimPrefix(a[i], ":"), 10, 64)
+			y, _ := strconv.ParseInt(strings.TrimPrefix(b[i], ":"), 10, 64)
+			if x > 0 && y > 0 && max(x-y, y-x) <= slack {
+				a[i] = b[i]
+			}
 		}
 	}
 	if !slices.Equal(a, b) {

@@ -75,6 +75,9 @@ func (r referee) checkContents(homestead target, g *generator) {
 				{{"type", key}}, {{"pexpiretime", key}}, {{"get", key}}, {{"hgetall", key}},
 				{{"smembers", key}}, {{"lrange", key, "0", "-1"}}, {{"zrange", key, "0", "-1", "withscores"}},
 			})
+			if fields := texts(r.valkey.do("hkeys", key)); len(fields) > 0 {
+				r.checkAll(homestead, []request{{append([]string{"hpexpiretime", key, "fields", fmt.Sprint(len(fields))}, fields...)}})
+			}
 			scans := map[string]string{"hash": "hscan", "set": "sscan", "zset": "zscan"}
 			if name, ok := scans[string(r.valkey.do("type", key).Bytes)]; ok {
 				r.checkScan(homestead, name, key, "count", "100", "match", g.pick("*", g.pattern()))

@@ -123,7 +123,7 @@ func (g *generator) command() []string {
 
 // toGrammar sets brackets apart, and names the phrases that expand cannot make.
 var toGrammar = strings.NewReplacer(
-	"numkeys key [key ...]", "counted-keys", "weight ...", "weights", "SUM|MIN|MAX", "aggregate", "[", " [ ", "]", " ] ")
+	"numkeys key [key ...]", "counted-keys", "numfields field [field ...]", "counted-fields", "numfields field value [field value ...]", "counted-pairs", "weight ...", "weights", "SUM|MIN|MAX", "aggregate", "[", " [ ", "]", " ] ")
 
 // expand appends one sentence of a grammar. Outside brackets, | separates
 // words; inside, phrases.
@@ -158,6 +158,15 @@ func (g *generator) terminal(symbol string) []string {
 		words := []string{strconv.Itoa(g.operands)}
 		for range g.operands {
 			words = append(words, g.key())
+		}
+		return words
+	case "counted-fields", "counted-pairs":
+		n := 1 + g.IntN([]int{3, 20}[g.IntN(2)])
+		words := []string{strconv.Itoa(n)}
+		for range n {
+			if words = append(words, g.member()); symbol == "counted-pairs" {
+				words = append(words, g.word("value"))
+			}
 		}
 		return words
 	case "weights":

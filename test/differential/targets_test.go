@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/lab/valkeytest"
 	"github.com/homestead-db/homestead/internal/redis/command"
 	"github.com/homestead-db/homestead/internal/redis/resp"
@@ -180,7 +181,7 @@ func (r *runner) run(p *command.Program) []byte {
 			tx.StayInMemory()
 		}
 		began := time.Now()
-		reply, _ := r.runner.Run(p, &tx, command.Env{NowMillis: time.Now().UnixMilli(), Seed: r.writes}, nil)
+		reply, _ := r.runner.Run(p, &tx, command.Env{NowMillis: time.Now().UnixMilli(), Seed: r.writes, Format: wire.Newest}, nil)
 		r.took = time.Since(began)
 		effects := r.pending.Commit(&tx, r.writes, nil)
 		err := tx.End()

@@ -114,7 +114,7 @@ func (o *object) logValue() {
 	r, start, fits := o.r, len(o.r.events), true
 	switch {
 	case o.logsEdits():
-		if len(o.edits) == 0 && o.deadline != o.indexed {
+		if len(o.edits) == 0 && (o.deadline != o.indexed || o.hasDeadlines()) {
 			o.edits = append(o.edits, nil)
 		}
 		o.logPieces("update")
@@ -196,6 +196,9 @@ func (o *object) gatherPieces() (fits bool) {
 		o.noteMember(rank, e)
 		rank++
 	}
+	for name, deadline := range o.deadlines {
+		o.noteDeadline(name, deadline)
+	}
 	return true
 }
 
@@ -237,6 +240,12 @@ func (o *object) noteMember(rank int, e entry) {
 	default:
 		*p = p.append(entry{append(name, e.name...), e.value})
 	}
+}
+
+// noteDeadline takes zero for none.
+func (o *object) noteDeadline(name []byte, deadline int64) {
+	p := o.piece(0)
+	*p = p.withInt("@"+string(name), deadline)
 }
 
 func (o *object) noteRemoved(name []byte) {

@@ -49,13 +49,16 @@ func (o *object) whole() rdb.Value {
 		v.Stream = o.streamValue()
 		return v
 	}
-	members := o.gather()
+	members, deadlines := o.gather(), map[string]int64{}
+	for name, deadline := range o.deadlines {
+		deadlines[string(name)] = deadline
+	}
 	v.Members = make([]rdb.Member, len(members))
 	for i, e := range members {
 		if v.Members[i].Name = e.name; o.kind == zsetKind {
 			v.Members[i].Score = e.score()
 		} else {
-			v.Members[i].Value = e.value
+			v.Members[i].Value, v.Members[i].ExpiresAt = e.value, deadlines[string(e.name)]
 		}
 	}
 	return v
@@ -71,6 +74,9 @@ func (o *object) setWhole(v *rdb.Value) {
 		o.fillStream(v.Stream)
 		return
 	}
+	if v.FieldsExpire() {
+		*v = v.Outliving(o.r.earliest())
+	}
 	members, scores := make([]entry, len(v.Members)), []byte(nil)
 	for i, m := range v.Members {
 		if members[i] = (entry{m.Name, m.Value}); v.Type == rdb.SortedSet {
@@ -84,6 +90,11 @@ func (o *object) setWhole(v *rdb.Value) {
 	}
 	o.become(kind(slices.Index(rdbTypes[:], v.Type)))
 	o.fill(members)
+	for _, m := range v.Members {
+		if m.ExpiresAt != 0 {
+			o.setDeadline(m.Name, m.ExpiresAt)
+		}
+	}
 }
 
 func restore(r *Runner, args [][]byte) error {
@@ -170,7 +181,8 @@ func Entries(data *store.Bank, name []byte, nowMillis int64, visit func(*rdb.Ent
 	r.stepsLeft, r.replyLimit = math.MaxInt, math.MaxInt
 	for _, k := range r.partitionKeys(math.MaxInt) {
 		if o := r.open(k.key); o.exists && !o.fed {
-			if e := (rdb.Entry{Key: k.key, ExpiresAt: o.deadline, Value: o.whole()}); r.refusal == nil && tx.Err() == nil {
+			e := rdb.Entry{Key: k.key, ExpiresAt: o.deadline, Value: o.whole()}
+			if e.Value = e.Outliving(nowMillis - 1); !e.Empty() && r.refusal == nil && tx.Err() == nil {
 				err = visit(&e)
 			}
 		}

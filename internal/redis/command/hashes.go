@@ -28,6 +28,7 @@ func (r *Runner) setFields(args [][]byte) (added int, err error) {
 	before := o.count
 	for i := 2; i < len(args); i += 2 {
 		o.put(entry{args[i], args[i+1]})
+		o.setDeadline(args[i], 0)
 	}
 	return o.count - before, nil
 }

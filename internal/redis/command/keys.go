@@ -155,36 +155,52 @@ func (r *Runner) parseDeadline(word []byte, unit timeUnit, least int64) (int64, 
 	return deadline, nil
 }
 
+// An expiryCondition says which deadlines may be replaced.
+type expiryCondition struct{ nx, xx, gt, lt bool }
+
+func (c *expiryCondition) parse(words [][]byte) error {
+	for _, word := range words {
+		switch {
+		case is(word, "nx"):
+			c.nx = true
+		case is(word, "xx"):
+			c.xx = true
+		case is(word, "gt"):
+			c.gt = true
+		case is(word, "lt"):
+			c.lt = true
+		default:
+			return replyError("ERR Unsupported option " + quote(word))
+		}
+	}
+	switch {
+	case c.nx && (c.xx || c.gt || c.lt):
+		return replyError("ERR NX and XX, GT or LT options at the same time are not compatible")
+	case c.gt && c.lt:
+		return replyError("ERR GT and LT options at the same time are not compatible")
+	}
+	return nil
+}
+
+func (c *expiryCondition) allows(before, deadline int64) bool {
+	if before == 0 {
+		return !c.xx && !c.gt
+	}
+	return !c.nx && (!c.gt || deadline > before) && (!c.lt || deadline < before)
+}
+
 func expire(unit timeUnit) handler {
 	return func(r *Runner, args [][]byte) error {
-		var nx, xx, gt, lt bool
-		for _, word := range args[3:] {
-			switch {
-			case is(word, "nx"):
-				nx = true
-			case is(word, "xx"):
-				xx = true
-			case is(word, "gt"):
-				gt = true
-			case is(word, "lt"):
-				lt = true
-			default:
-				return replyError("ERR Unsupported option " + quote(word))
-			}
-		}
-		switch {
-		case nx && (xx || gt || lt):
-			return replyError("ERR NX and XX, GT or LT options at the same time are not compatible")
-		case gt && lt:
-			return replyError("ERR GT and LT options at the same time are not compatible")
+		var condition expiryCondition
+		if err := condition.parse(args[3:]); err != nil {
+			return err
 		}
 		deadline, err := r.parseDeadline(args[2], unit, math.MinInt64)
 		if err != nil {
 			return err
 		}
 		o := r.open(args[1])
-		expires := o.deadline != 0
-		if !o.exists || nx && expires || (xx || gt) && !expires || gt && deadline <= o.deadline || lt && expires && deadline >= o.deadline {
+		if !o.exists || !condition.allows(o.deadline, deadline) {
 			return r.boolean(false)
 		}
 		o.expireAt(deadline)
@@ -195,18 +211,21 @@ func expire(unit timeUnit) handler {
 func ttl(unit timeUnit) handler {
 	return func(r *Runner, args [][]byte) error {
 		o := r.open(args[1])
-		switch {
-		case !o.exists:
+		if !o.exists {
 			return r.integer(-2)
-		case o.deadline == 0:
-			return r.integer(-1)
 		}
-		left := uint64(o.deadline)
-		if !unit.absolute {
-			left = uint64(max(0, o.deadline-r.latest()))
-		}
-		return r.integer(int64((left + uint64(unit.millis/2)) / uint64(unit.millis)))
+		return r.integer(r.timeLeft(o.deadline, unit))
 	}
+}
+
+// timeLeft states a deadline in a unit.
+func (r *Runner) timeLeft(deadline int64, unit timeUnit) int64 {
+	if deadline == 0 {
+		return noDeadline
+	} else if !unit.absolute {
+		deadline = max(0, deadline-r.latest())
+	}
+	return int64((uint64(deadline) + uint64(unit.millis/2)) / uint64(unit.millis))
 }
 
 func persist(r *Runner, args [][]byte) error { return r.boolean(r.open(args[1]).persist()) }

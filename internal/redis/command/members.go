@@ -76,6 +76,7 @@ func (o *object) delete(name []byte) bool {
 	before := o.count
 	if o.kind != zsetKind {
 		o.edit(name)
+		o.setDeadline(name, fieldGone)
 	} else if o.unrank(name); o.count < before && o.spread() {
 		o.editBucket(name)
 	}

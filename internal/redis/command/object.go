@@ -32,10 +32,12 @@ type object struct {
 	changed, replaced bool
 	// owned says that payload may be edited in place.
 	owned bool
+	// retiming, unless nil, is to replace some deadlines of a hash's fields.
+	retiming *retiming
 	// drafts holds the edited pages, by number.
 	drafts map[uint64]draft
-	// wasSpread describes the stored value, and fed says that it is a feed's stream.
-	wasSpread, fed bool
+	// wasSpread and timedBefore describe the stored value, and fed says that it is a feed's stream.
+	wasSpread, timedBefore, fed bool
 	// plainPages are those of a feed's stream that have been decompressed.
 	plainPages map[uint64]page
 	// These are for feeds that match the key: see changes.go.
@@ -75,20 +77,27 @@ func (r *Runner) lookUp(key []byte, evenIfLost bool) *object {
 		o.record = record{}
 		return o
 	}
-	o.exists, o.space, o.indexed, o.counted = true, space, o.deadline, o.count
-	o.storedBytes, o.storedChanges, o.wasSpread = len(o.payload), o.changes, o.spread()
+	o.exists, o.space, o.indexed, o.counted = true, space, o.nextDeadline(), o.count
+	o.storedBytes, o.storedChanges, o.wasSpread, o.timedBefore = len(o.payload), o.changes, o.spread(), o.hasDeadlines()
 	if o.fed = o.isFeed(); o.fed && !r.mayUseFeed() {
 		r.refuse(errFeedStream)
 	}
 	switch {
-	case o.deadline == 0 || !o.overdue(r.earliest()):
+	case o.indexed == 0 || o.indexed >= r.earliest():
 		r.report.Found = true
-	case r.writable:
+	case !r.writable:
+		if r.report.Overdue = true; o.overdue(r.earliest()) {
+			o.record, o.exists = record{}, false
+		}
+	case o.overdue(r.earliest()):
 		r.expired = append(r.expired, key)
 		o.removeAs("expired")
 	default:
-		r.report.Overdue = true
-		o.record, o.exists = record{}, false
+		if r.expired = append(r.expired, key); o.deleteOverdueFields() && r.tx.Err() == nil {
+			*o = object{r: r}
+			r.opened--
+			return r.lookUp(key, evenIfLost)
+		}
 	}
 	return o
 }
@@ -133,6 +142,9 @@ func (r *Runner) abandonObjects() {
 
 func (o *object) save() {
 	r := o.r
+	if o.retiming != nil {
+		o.saveDeadlines()
+	}
 	switch {
 	case !o.kind.mayBeEmpty() && o.count == 0, o.deadline < 0:
 		o.remove()
@@ -140,6 +152,8 @@ func (o *object) save() {
 		r.refuse(errKeyTooLong)
 	case o.kind == stringKind && len(o.payload) > MaxValueBytes:
 		r.refuse(errValueTooLong)
+	case o.hasDeadlines() && r.env.Format < DeadlinesSince && !o.timedBefore:
+		r.refuse(ErrNotUpgraded)
 	default:
 		o.logValue()
 		if o.kind == stringKind && len(o.payload) > chunkBytes && o.exists && !o.replaced {
@@ -147,7 +161,7 @@ func (o *object) save() {
 		}
 		r.freed = r.freed || o.count < o.counted
 		o.savePages()
-		o.index(o.deadline)
+		o.index(o.nextDeadline())
 		o.version = r.draw()
 		space := o.settle()
 		r.value = o.append(r.value[:0])
@@ -197,7 +211,7 @@ func (o *object) become(k kind) {
 		r.tx.DropMembers(r.key)
 	}
 	o.record = record{kind: k}
-	o.changed, o.replaced, o.owned, o.drafts = true, true, false, nil
+	o.changed, o.replaced, o.owned, o.drafts, o.retiming = true, true, false, nil, nil
 }
 
 // expireAt sets the deadline. One that has come makes save delete the key.

@@ -28,7 +28,7 @@ func scanPartition(r *Runner, args [][]byte) error {
 	r.undeclared = true
 	start, end, found := len(r.out), s.visitTiers(r, r.tx), 0
 	for _, v := range s.visits {
-		if v.hash < end && r.env.holds(v.key) && s.wants(r, &v) && (v.deadline == 0 || r.versionOf(v.key) != 0) {
+		if v.hash < end && r.env.holds(v.key) && s.wants(r, &v) && (v.nextDeadline() == 0 || r.versionOf(v.key) != 0) {
 			r.addBulk(v.key)
 			found++
 		}

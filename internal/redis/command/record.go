@@ -15,7 +15,7 @@ import (
 //	History   hash, key                  record, if it has seldom changed: see staysHistory
 //	Members   id, 'b', hash(name)        a bucket of a hash, set or sorted set
 //	Members   id, 'p', number            a tree page of a list, sorted set or stream, or a string's chunk
-//	Members   id 0, deadline, key        nothing: the index of expiring keys
+//	Members   id 0, deadline, key        nothing: the index of expiring keys, each by its nextDeadline
 //	Members   id 0, 2^63, partition      the time of its last erasure
 //	Members   id 0, 2^63+1, partition    the ids of its collections that a restore is loading
 //	Members   id 0, 2^63+2, partition    the number of its last send
@@ -72,6 +72,8 @@ const (
 	listKind
 	zsetKind
 	streamKind // since format 6
+	// timedHashTag is stored in place of hashKind if the record has a summary, since format 8.
+	timedHashTag
 )
 
 var kindNames = [...]string{"none", "string", "hash", "set", "list", "zset", "stream"}
@@ -117,7 +119,7 @@ type record struct {
 	lastPage uint64
 	// head and tail are the ends of a spread list or stream, which are not in its tree.
 	head, tail page
-	// summary is a stream's; see streamSummary.
+	// summary is a stream's streamSummary, or has the deadlines of a hash's fields: see deadlines.go.
 	summary []byte
 	// payload is a string, a packed collection's page, or a tree's root.
 	payload []byte
@@ -131,7 +133,7 @@ const historyBytes = 256
 // historic reports whether a record that creates its key goes in store.History, which is
 // cheap to write, expensive to change, and seldom in memory.
 func (c *record) historic() bool {
-	return len(c.payload) >= historyBytes && c.deadline == 0 && !c.spread() && c.kind != streamKind
+	return len(c.payload) >= historyBytes && c.deadline == 0 && !c.spread() && c.kind != streamKind && !c.hasDeadlines()
 }
 
 // staysHistory reports whether a change leaves a record there, given its earlier changes and size.
@@ -150,7 +152,10 @@ func (c *record) staysHistory(changes uint8, payloadBytes int) bool {
 func (c *record) overdue(nowMillis int64) bool { return c.deadline != 0 && c.deadline < nowMillis }
 
 func (c *record) append(b []byte) []byte {
-	tag := byte(c.kind)
+	tag, timed := byte(c.kind), c.hasDeadlines()
+	if timed {
+		tag = byte(timedHashTag)
+	}
 	if c.deadline != 0 {
 		tag |= expiresFlag
 	}
@@ -187,7 +192,7 @@ func (c *record) append(b []byte) []byte {
 	if tag&endsFlag != 0 {
 		b = appendField(appendField(b, c.head), c.tail)
 	}
-	if c.kind == streamKind {
+	if c.kind == streamKind || timed {
 		b = appendField(b, c.summary)
 	}
 	return append(b, c.payload...)
@@ -223,8 +228,10 @@ func (c *record) parse(b []byte) bool {
 		c.head, b = cutField(b)
 		c.tail, b = cutField(b)
 	}
-	if c.kind == streamKind {
-		c.summary, b = cutField(b)
+	if c.kind >= streamKind {
+		if c.summary, b = cutField(b); c.kind == timedHashTag && len(c.summary) > soonestBytes {
+			c.kind = hashKind
+		}
 	}
 	c.changes, c.deadline, c.count, c.height, c.payload = uint8(changes), int64(deadline), int(count), int(height), b
 	if c.kind == stringKind {

@@ -54,6 +54,8 @@ func (r *Runner) optional(b []byte, present bool) error {
 	return nil
 }
 
+func (r *Runner) addInt(n int64) { r.out = resp.AppendInt(r.out, n) }
+
 func (r *Runner) array(n int) { r.out = resp.AppendArray(r.out, n) }
 
 func (r *Runner) setOf(n int) {

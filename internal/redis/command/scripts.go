@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/redis/resp"
 	"github.com/homestead-db/homestead/internal/redis/script"
 )
@@ -106,6 +107,8 @@ func (h *scriptHost) checkSend(args [][]byte) error {
 	r := h.r
 	if _, err := Receiver(args); err == nil && is(args[0], EraseName) && !h.erases {
 		return errHiddenErasure
+	} else if err == nil && Lookup(args[0]).Flags&Format8 != 0 && r.env.Format < 8 {
+		return ErrNotUpgraded
 	} else if err != nil || r.receiving || Lookup(args[0]).Flags&Scripted == 0 {
 		return err
 	}
@@ -168,6 +171,8 @@ func (h *scriptHost) check(spec *Spec) error {
 		return replyError("ERR This Valkey command is not allowed from script")
 	case spec.Flags&Write != 0 && !h.writes:
 		return replyError("ERR Write commands are not allowed from read-only scripts.")
+	case spec.Flags&Format8 != 0 && h.r.env.Format < 8:
+		return ErrNotUpgraded
 	case spec.Name == EraseName && !h.erases:
 		return errHiddenErasure
 	}
@@ -273,7 +278,7 @@ func (l *locator) Call(words [][]byte, resp3 bool) (reply []byte, ok bool) {
 // ends without any. It fails as script.Script.Run does.
 func FirstKey(s *script.Script, args [][]byte, nowMillis int64, brief bool) (key []byte, err error) {
 	r := new(Runner)
-	r.env.NowMillis, r.replyLimit = nowMillis, MaxReplyBytes
+	r.env.NowMillis, r.env.Format, r.replyLimit = nowMillis, wire.Newest, MaxReplyBytes
 	_, patterns := Unbind(args[1])
 	l := &locator{scriptHost: scriptHost{r: r, keys: patterns, writes: is(args[0], "eval"), erases: s.NamesErase}}
 	if err = s.Run(script.Call{Host: l, Args: args[3:], Brief: brief, Time: locatingTime, Patience: script.MaxWait}, func(*script.Reply) {}); errors.Is(err, script.ErrHost) {

@@ -41,6 +41,8 @@ const (
 	Blocks
 	// Audited marks a command on keys that leaves a record in the audit trail.
 	Audited
+	// Format8 marks a command that is refused until the cluster writes that format.
+	Format8
 )
 
 // MaxCommands is more than there are.

@@ -46,7 +46,7 @@ type visit struct {
 }
 
 func (v *visit) surcharge(r *Runner) (bytes int) {
-	if v.overdue(r.env.NowMillis) {
+	if v.due(r.env.NowMillis) {
 		return overdueBytes
 	}
 	return 0
@@ -162,7 +162,7 @@ func (s *survey) scanSlot(r *Runner, tx *store.Tx) {
 		s.count, s.bytesLeft = s.count-visitCost(v.key), s.bytesLeft-len(v.payload)-v.surcharge(r)
 		switch {
 		case partition.Hidden(s.slot, v.key) || !s.wants(r, v):
-		case v.overdue(r.env.NowMillis):
+		case v.due(r.env.NowMillis):
 			s.overdue = append(s.overdue, bytes.Clone(v.key))
 		default:
 			r.addBulk(v.key)

@@ -32,6 +32,7 @@ type row struct {
 
 const (
 	expireOptions  = " [NX|XX|GT|LT]"
+	fieldsSyntax   = " FIELDS numfields field [field ...]"
 	scanSyntax     = "cursor [MATCH pattern] [COUNT count]"
 	restoreSyntax  = "key milliseconds payload [REPLACE] [ABSTTL] [IDLETIME seconds|FREQ frequency]"
 	limitOption    = " [LIMIT offset count]"
@@ -128,6 +129,18 @@ var table = []struct {
 		{"hstrlen", 3, ReadOnly, oneKey, hstrlen, "key field", "Returns the length of a field's value."},
 		{"hincrby", 4, Write, oneKey, hincrby, "key field increment", "Adds to a counter in a field."},
 		{"hincrbyfloat", 4, Write, oneKey, hincrbyfloat, "key field increment", "Adds to a decimal number in a field."},
+		{"hexpire", -6, Write | Frees | Format8, oneKey, hexpire(seconds), "key seconds" + expireOptions + fieldsSyntax, "Sets fields' [time to live](#fields-that-expire)."},
+		{"hpexpire", -6, Write | Frees | Format8, oneKey, hexpire(milliseconds), "key milliseconds" + expireOptions + fieldsSyntax, "Sets fields' time to live."},
+		{"hexpireat", -6, Write | Frees | Format8, oneKey, hexpire(unixSeconds), "key unix-seconds" + expireOptions + fieldsSyntax, "Sets when fields expire."},
+		{"hpexpireat", -6, Write | Frees | Format8, oneKey, hexpire(unixMilliseconds), "key unix-milliseconds" + expireOptions + fieldsSyntax, "Sets when fields expire."},
+		{"httl", -5, ReadOnly | Format8, oneKey, httl(seconds), "key" + fieldsSyntax, "Returns the seconds that fields have left."},
+		{"hpttl", -5, ReadOnly | Format8, oneKey, httl(milliseconds), "key" + fieldsSyntax, "Returns the milliseconds that fields have left."},
+		{"hexpiretime", -5, ReadOnly | Format8, oneKey, httl(unixSeconds), "key" + fieldsSyntax, "Returns when fields expire, in Unix seconds."},
+		{"hpexpiretime", -5, ReadOnly | Format8, oneKey, httl(unixMilliseconds), "key" + fieldsSyntax, "Returns when fields expire, in Unix milliseconds."},
+		{"hpersist", -5, Write | Frees | Format8, oneKey, hpersist, "key" + fieldsSyntax, "Removes fields' expiry."},
+		{"hgetdel", -5, Write | Frees | Returns | Format8, oneKey, hgetdel, "key" + fieldsSyntax, "Returns fields and deletes them."},
+		{"hgetex", -5, Write | Frees | Returns | Format8, oneKey, hgetex, "key [" + expiryOptions + "|PERSIST]" + fieldsSyntax, "Returns fields and changes their expiry."},
+		{"hsetex", -6, Write | Format8, oneKey, hsetex, "key [NX|XX] [FNX|FXX] [" + expiryOptions + "|KEEPTTL] FIELDS numfields field value [field value ...]", "Stores fields that expire."},
 		{"hrandfield", -2, ReadOnly, oneKey, randomMembers(hashKind), "key [count [WITHVALUES]]", "Returns random fields."},
 		{"hscan", -3, ReadOnly, oneKey, scanMembers(hashKind), "key " + scanSyntax + " [NOVALUES]", "Walks over the fields."},
 	}},
@@ -275,8 +288,7 @@ var unsupportedTable = []struct{ what, names string }{
 	{"Publish and subscribe", "psubscribe publish pubsub punsubscribe spublish ssubscribe subscribe sunsubscribe unsubscribe"},
 	{"Bitmaps and HyperLogLog", "bitcount bitfield bitfield_ro bitop bitpos getbit setbit pfadd pfcount pfdebug pfmerge pfselftest"},
 	{"Geospatial indexes", "geoadd geodist geohash geopos georadius georadius_ro georadiusbymember georadiusbymember_ro geosearch geosearchstore"},
-	{"Expiry of hash fields", "hexpire hexpireat hexpiretime hgetex hpersist hpexpire hpexpireat hpexpiretime hpttl hsetex httl"},
 	{"Whole databases", "clusterscan move randomkey swapdb"},
-	{"Other data commands", "hgetdel lcs migrate msetex sort sort_ro"},
+	{"Other data commands", "lcs migrate msetex sort sort_ro"},
 	{"Running a Valkey server", "acl asking bgrewriteaof bgsave commandlog debug failover lastsave latency lolwut module monitor psync replconf replicaof role save shutdown slaveof sync"},
 }

@@ -50,8 +50,6 @@ const (
 // Valkey's versions begin at 80, and leave those below to Redis.
 const firstValkeyVersion, lastVersion = 80, 99
 
-const errFieldsExpire UnsupportedError = "a hash whose fields expire"
-
 // A decoder reads the values of one version.
 type decoder struct {
 	input
@@ -194,31 +192,35 @@ func (d *decoder) parseScore(text []byte) float64 {
 	return score
 }
 
-// expiringFields reads a hash that has had fields that expire. It is of use if none does any longer.
+// expiringFields reads a hash that has had fields that expire.
 func (d *decoder) expiringFields(how encoding) (members []Member) {
-	add := func(name, value []byte, expires bool) {
-		if members = append(members, Member{Name: name, Value: value}); expires {
-			d.lacks = errFieldsExpire
-		}
+	add := func(name, value []byte, expiresAt int64) {
+		members = append(members, Member{Name: name, Value: value, ExpiresAt: expiresAt})
+		d.require(expiresAt >= 0)
 		d.spend(itemBytes)
 	}
+	var earliest int64
 	if how != valkeyExpiringHash {
-		d.take(8) // the earliest of the times
+		earliest = d.signed(8)
 	}
 	if how == redisExpiringListpack {
 		for field := range slices.Chunk(d.nested().listpack(), 3) {
 			if d.require(len(field) == 3); d.err == nil {
-				add(field[0], field[1], string(field[2]) != "0")
+				at, err := strconv.ParseInt(string(field[2]), 10, 64)
+				d.require(err == nil)
+				add(field[0], field[1], at)
 			}
 		}
 		return members
 	}
 	for range d.each {
 		if how == valkeyExpiringHash {
-			add(d.text(), d.text(), d.signed(8) >= 0)
+			name, value, at := d.text(), d.text(), d.signed(8)
+			add(name, value, max(at, min(at+1, 1))) // where none is -1
+		} else if after := int64(d.length()); after == 0 {
+			add(d.text(), d.text(), 0)
 		} else {
-			expires := d.length() != 0
-			add(d.text(), d.text(), expires)
+			add(d.text(), d.text(), earliest+after-1)
 		}
 	}
 	return members

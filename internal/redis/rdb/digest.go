@@ -8,6 +8,7 @@ import (
 )
 
 // Digest is the same for entries that have Equal values and one expiry. An import's state file keeps it.
+// It leaves out fields that expire, as it must not change unless the key is written.
 func (e *Entry) Digest() uint64 {
 	var d, member digester
 	d.Reset()
@@ -15,6 +16,9 @@ func (e *Entry) Digest() uint64 {
 	d.texts(e.Text)
 	var sum uint64 // in which order does not count
 	for i, m := range e.Members {
+		if m.ExpiresAt != 0 {
+			continue
+		}
 		member.Reset()
 		if member.texts(m.Name, m.Value); e.Type == List {
 			member.numbers(uint64(i))

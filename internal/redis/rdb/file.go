@@ -113,7 +113,7 @@ func (f *File) Each(visit func(*Item) error) error {
 			return fmt.Errorf("the key %.100q, before byte %d, cannot be read: %w%s", item.Key, headerBytes+item.Offset, d.err, advice)
 		}
 		next := &Item{Database: item.Database}
-		if item.Lacks != "" || !item.empty() { // old releases could save an empty collection, and later ones skip it
+		if item.Lacks != "" || !item.Empty() { // old releases could save an empty collection, and later ones skip it
 			if err := visit(item); err != nil {
 				return err
 			}

@@ -1,6 +1,7 @@
 package rdb
 
 import (
+	"cmp"
 	"encoding/binary"
 	"hash/crc64"
 	"math"
@@ -41,14 +42,14 @@ func ParsePayload(payload []byte, room int64) (Value, error) {
 	}
 	if d.require(d.left() == 0); d.err != nil {
 		return Value{}, d.err
-	} else if v.empty() {
+	} else if v.Empty() {
 		return Value{}, ErrEmpty
 	}
 	return v, nil
 }
 
-// empty reports a collection without members, which is no value.
-func (v *Value) empty() bool { return v.Type != String && v.Type != Stream && len(v.Members) == 0 }
+// Empty reports a collection without members, which is no value.
+func (v *Value) Empty() bool { return v.Type != String && v.Type != Stream && len(v.Members) == 0 }
 
 // Portable reports whether every server can read the value's payload.
 func (v *Value) Portable() bool {
@@ -59,6 +60,7 @@ func (v *Value) Portable() bool {
 }
 
 // AppendPayload appends what RESTORE takes. Only that of a Portable value may reach a Valkey or a Redis.
+// Of those, only Valkey 9 reads one whose fields expire.
 func AppendPayload(b []byte, v *Value) []byte {
 	start, version := len(b), uint16(writtenVersion)
 	switch v.Type {
@@ -67,7 +69,9 @@ func AppendPayload(b []byte, v *Value) []byte {
 	case Stream:
 		b, version = appendStream(append(b, stream3), v.Stream), streamVersion
 	default:
-		b = appendMembers(b, v)
+		if b = appendMembers(b, v); b[start] == valkeyExpiringHash {
+			version = firstValkeyVersion
+		}
 	}
 	b = binary.LittleEndian.AppendUint16(b, version)
 	return binary.LittleEndian.AppendUint64(b, checksum(0, b[start:]))
@@ -75,10 +79,15 @@ func AppendPayload(b []byte, v *Value) []byte {
 
 func appendMembers(b []byte, v *Value) []byte {
 	how := [...]encoding{List: plainList, Set: plainSet, SortedSet: binaryScores, Hash: plainHash}[v.Type]
+	if v.FieldsExpire() {
+		how = valkeyExpiringHash
+	}
 	b = appendLength(append(b, how), uint64(len(v.Members)))
 	for _, m := range v.Members {
 		if b = appendText(b, m.Name); v.Type == Hash {
-			b = appendText(b, m.Value)
+			if b = appendText(b, m.Value); how == valkeyExpiringHash {
+				b = binary.LittleEndian.AppendUint64(b, uint64(cmp.Or(m.ExpiresAt, -1)))
+			}
 		} else if v.Type == SortedSet {
 			b = binary.LittleEndian.AppendUint64(b, math.Float64bits(m.Score))
 		}

@@ -170,8 +170,10 @@ func expectFile(t *testing.T, content []byte) {
 	must(t, readFile(content, func(item *Item) error {
 		key := string(item.Key)
 		if strings.HasPrefix(key, "expiring") {
-			if item.Lacks != errFieldsExpire {
-				t.Errorf("%s lacks %q", key, item.Lacks)
+			again, err := ParsePayload(AppendPayload(nil, &item.Value), AnySize)
+			wrong := func(m Member) bool { return m.ExpiresAt != map[string]int64{"-1": 4_000_000_000_000}[string(m.Name)] }
+			if !item.FieldsExpire() || slices.ContainsFunc(item.Members, wrong) || err != nil || !again.Equal(&item.Value) {
+				t.Errorf("%s lacks %q, has %.200v, and comes back with %v", key, item.Lacks, fmt.Sprint(item.Members), err)
 			}
 			return nil
 		}

@@ -44,6 +44,22 @@ type Value struct {
 type Member struct {
 	Name, Value []byte
 	Score       float64
+	// ExpiresAt is in Unix milliseconds, or zero unless it is a field that expires.
+	ExpiresAt int64
+}
+
+// FieldsExpire reports whether any does.
+func (v *Value) FieldsExpire() bool {
+	return v.Type == Hash && slices.ContainsFunc(v.Members, func(m Member) bool { return m.ExpiresAt != 0 })
+}
+
+// Outliving returns the value without the fields that expire at some date or before. It may be Empty.
+func (v *Value) Outliving(date int64) Value {
+	left := *v
+	if v.FieldsExpire() {
+		left.Members = slices.DeleteFunc(slices.Clone(v.Members), func(m Member) bool { return m.ExpiresAt != 0 && m.ExpiresAt <= date })
+	}
+	return left
 }
 
 // An Entry is a key with its value.
@@ -68,7 +84,7 @@ func (v *Value) Equal(other *Value) bool {
 }
 
 func (m Member) equal(other Member) bool {
-	return bytes.Equal(m.Name, other.Name) && bytes.Equal(m.Value, other.Value) && m.Score == other.Score
+	return bytes.Equal(m.Name, other.Name) && bytes.Equal(m.Value, other.Value) && m.Score == other.Score && m.ExpiresAt == other.ExpiresAt
 }
 
 func byName(members []Member) []Member {

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/core/lane"
 	"github.com/homestead-db/homestead/internal/redis/command"
@@ -308,4 +309,11 @@ func TestScanCrossesShardsAndSeesEarlierWrites(t *testing.T) {
 	if len(found) != keys {
 		t.Errorf("found %d keys of %d", len(found), keys)
 	}
+}
+
+func TestCommandsOfFormat8WaitForIt(t *testing.T) {
+	t.Parallel()
+	startRig(t, func(o *Options, _ *limits) { o.Format = func() wire.Version { return 7 } }).dial().play(`HSET h f v -> 1
+		HGETDEL h FIELDS 1 f -> -ERR this needs format 8…
+		HS.DO {u} RUN 7 HS.SEND HEXPIRE h 5 FIELDS 1 f -> -ERR this needs format 8…`)
 }

@@ -27,10 +27,6 @@ func (c *conn) info(wanted [][]byte) error {
 	if s.options.Closed != "" {
 		loading = 1
 	}
-	format := wire.Newest
-	if s.options.Format != nil {
-		format = s.options.Format()
-	}
 	heap, resident := activity.Memory()
 	user, system := activity.ProcessorTime()
 	sections := []struct {
@@ -61,7 +57,7 @@ func (c *conn) info(wanted [][]byte) error {
 		{"Commandstats", nil},
 		{"Cluster", resp.Fields{
 			"cluster_enabled", 1, "cluster_fingerprint", fmt.Sprintf("%.8x", sha256.Sum256([]byte(s.options.Cluster.ID))),
-			"regions", strings.Join(s.regionNames(), ","), "cluster_format", format,
+			"regions", strings.Join(s.regionNames(), ","), "cluster_format", s.format(),
 		}},
 		{"Keyspace", nil},
 		{"Serving", nil},
@@ -93,6 +89,13 @@ func (c *conn) info(wanted [][]byte) error {
 		out = appendInfoLines(fmt.Appendf(out, "# %s\r\n", section.name), section.fields)
 	}
 	return c.replyWith(resp.Text(out))
+}
+
+func (s *Server) format() wire.Version {
+	if s.options.Format == nil {
+		return wire.Newest
+	}
+	return s.options.Format()
 }
 
 // servingSection may take a second, so it is given only by name.

@@ -48,6 +48,8 @@ type line struct {
 	ExpiresAt string `json:"expires_at,omitempty"`
 	Encoding  string `json:"encoding,omitempty"`
 	Value     any    `json:"value"`
+	// FieldsExpireAt has those of a hash's that do.
+	FieldsExpireAt map[string]string `json:"fields_expire_at,omitempty"`
 }
 
 // writeJSON gives text as it is. JSON has no other bytes, so if a key has any, all its strings are in Base64.
@@ -87,8 +89,11 @@ func lineOf(e *rdb.Entry, text func([]byte) string) line {
 		l.Value = text(e.Text)
 	case rdb.Hash:
 		fields := make(map[string]string, len(e.Members))
+		l.FieldsExpireAt = map[string]string{}
 		for _, m := range e.Members {
-			fields[text(m.Name)] = text(m.Value)
+			if fields[text(m.Name)] = text(m.Value); m.ExpiresAt != 0 {
+				l.FieldsExpireAt[text(m.Name)] = date(m.ExpiresAt)
+			}
 		}
 		l.Value = fields
 	case rdb.SortedSet:

@@ -17,6 +17,8 @@ type comparison struct {
 	differing findings
 	// These have the hashes of the source's keys.
 	lasting, expiring set[uint64]
+	// countsFields says that the source counts a hash as expiring if a field does.
+	countsFields bool
 }
 
 func (c *comparison) differs(name []byte, how string) {
@@ -29,7 +31,7 @@ func (c *comparison) count(items ...*load.Item) {
 	for _, item := range items {
 		switch {
 		case c == nil || item == nil || !item.Exists():
-		case item.ExpiresAt == 0:
+		case item.ExpiresAt == 0 && (!c.countsFields || !item.FieldsExpire()):
 			c.lasting.put(xxhash.Sum64(item.Key), true)
 		default:
 			c.expiring.put(xxhash.Sum64(item.Key), true)
@@ -45,7 +47,7 @@ func (p *pass) compare(catchUp func() ([]*load.Part, error)) error {
 	before, err := catchUp()
 	// What a following import finds at first may have changed long ago, without a notice.
 	for last := p.CutOver == nil; err == nil; last = true {
-		c := new(comparison)
+		c := &comparison{countsFields: p.source.server() != nil && p.source.server().IsHomestead()}
 		p.comparison.Store(c)
 		if err := p.walk("Comparing"); err != nil {
 			return err

@@ -35,7 +35,14 @@ func lifeOf(e *rdb.Entry) int64 {
 	if e.Type == 0 {
 		return 0
 	}
-	return cmp.Or(e.ExpiresAt, math.MaxInt64)
+	life, last := cmp.Or(e.ExpiresAt, math.MaxInt64), int64(0)
+	for _, m := range e.Members {
+		if m.ExpiresAt == 0 {
+			return life
+		}
+		last = max(last, m.ExpiresAt)
+	}
+	return min(life, cmp.Or(last, life)) // as a hash goes with its last field
 }
 
 func (c claim) made() bool { return c != claim{} }

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/homestead-db/homestead/internal/redis/command"
 	"github.com/homestead-db/homestead/internal/redis/rdb"
 	"github.com/homestead-db/homestead/internal/transfer/load"
 )
@@ -13,12 +14,13 @@ import (
 
 // What is wrong with a key, beside what it lacks.
 const (
-	badTag   = "braces that keep --tag from giving it that tag"
-	sameName = "the same name as another key, once tags are added"
-	taken    = "a name that the cluster already has, which --replace would overwrite"
-	altered  = "a copy that another client has since changed in the cluster, which --replace would overwrite"
-	deleted  = "a copy that another client has since deleted in the cluster, which --replace would bring back"
-	busy     = "a name that another client keeps writing to in the cluster"
+	badTag       = "braces that keep --tag from giving it that tag"
+	sameName     = "the same name as another key, once tags are added"
+	taken        = "a name that the cluster already has, which --replace would overwrite"
+	altered      = "a copy that another client has since changed in the cluster, which --replace would overwrite"
+	deleted      = "a copy that another client has since deleted in the cluster, which --replace would bring back"
+	needsUpgrade = "fields that expire, which need homestead finish-upgrade"
+	busy         = "a name that another client keeps writing to in the cluster"
 
 	cannotBeImported = "These cannot be imported:"
 )
@@ -89,7 +91,9 @@ func (p *pass) admit(readings []*reading) (tasks []*task) {
 		} else if r.Type != 0 {
 			t.want.ExpiresAt, t.want.Value = r.ExpiresAt, r.Value
 			postpone(t.want, p.shift)
-			obstacle = load.Fit(t.want, now)
+			if obstacle = load.Fit(t.want, now); t.want.FieldsExpire() && p.Cluster.Format() < int(command.DeadlinesSince) {
+				obstacle = needsUpgrade
+			}
 		}
 		switch {
 		case obstacle != "" && t.claim.made():
@@ -97,7 +101,7 @@ func (p *pass) admit(readings []*reading) (tasks []*task) {
 		case obstacle != "" || t.want.Type == 0 && !t.claim.made():
 			p.leftOut.set(r.Key, obstacle)
 		case comparison != nil && p.Skip && t.want.Type != 0 && p.leftOut.has(r.Key):
-			// It stays out. Or else fields that expire would keep making new keys to copy.
+			// It stays out, though it may have shrunk to fit as its fields expire.
 		default:
 			tasks = append(tasks, t)
 		}
@@ -111,6 +115,9 @@ func postpone(e *rdb.Entry, millis int64) {
 		if *at > 0 {
 			*at = load.Later(*at, millis)
 		}
+	}
+	for i := range e.Members {
+		move(&e.Members[i].ExpiresAt)
 	}
 	if move(&e.ExpiresAt); e.Type != rdb.Stream {
 		return
@@ -236,10 +243,9 @@ func (p *pass) apply(ctx context.Context, tasks []*task) (refused []*task, err e
 	tasks = slices.DeleteFunc(tasks, func(t *task) bool {
 		got := t.change.From
 		how := p.difference(t, got)
-		expiry := max(t.want.ExpiresAt, got.ExpiresAt)
 		if how == "" {
 			p.settle(&got.Entry)
-		} else if expiredOnOneSide := (t.want.Type == 0 || got.Type == 0) && expiry != 0 && expiry < soon; !expiredOnOneSide {
+		} else if !p.expiredOnOneSide(t, got, soon) {
 			p.comparison.Load().differs(t.want.Key, how)
 		}
 		return how == ""
@@ -280,6 +286,16 @@ func (p *pass) apply(ctx context.Context, tasks []*task) (refused []*task, err e
 		refused = append(refused, t)
 	}
 	return refused, p.ledger.flush()
+}
+
+// expiredOnOneSide reports whether a copy differs only in what is due by some date.
+func (j *job) expiredOnOneSide(t *task, got *load.Item, date int64) bool {
+	if t.want.Type == 0 || got.Type == 0 {
+		life := max(lifeOf(t.want), lifeOf(&got.Entry))
+		return life != 0 && life < date
+	}
+	want, copied := t.want.Outliving(date), got.Outliving(date)
+	return want.Equal(&copied) && j.hasExpiry(t, got.ExpiresAt)
 }
 
 // claimFor returns the claim that holds whether or not a change's next piece is written.

@@ -33,8 +33,28 @@ func Fit(e *rdb.Entry, nowMillis int64) (obstacle string) {
 		return "a string or a member of over 8 MiB"
 	case e.Type == rdb.SortedSet && longestName > command.MaxKeyBytes:
 		return "a sorted set's member of over 64 KiB"
+	case e.FieldsExpire():
+		return fitExpiring(&e.Value)
 	case e.Type == rdb.Stream:
 		return fitStream(e.Stream, whole(&e.Value), nowMillis)
+	}
+	return ""
+}
+
+// fitExpiring checks that one RESTORE can write a hash whose fields expire.
+func fitExpiring(v *rdb.Value) (obstacle string) {
+	const mostFields, mostBytes = 20_000, 4 << 20
+	fields, nameBytes := 0, 0
+	for _, m := range v.Members {
+		if m.ExpiresAt != 0 {
+			fields, nameBytes = fields+1, nameBytes+len(m.Name)
+		}
+	}
+	switch {
+	case fields > command.MaxExpiringFields || nameBytes > command.MaxExpiringBytes:
+		return "over 10,000 fields that expire, or over 256 KiB of their names"
+	case len(v.Members) > mostFields || Size(v) > mostBytes:
+		return "fields that expire, in a hash of over 20,000 fields or 4 MiB"
 	}
 	return ""
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
+	"github.com/homestead-db/homestead/internal/redis/command"
 	"github.com/homestead-db/homestead/internal/redis/rdb"
 )
 
@@ -152,7 +153,7 @@ func (r *pieceReader) entry() rdb.Entry {
 	case "set":
 		e.Type, e.Members = rdb.Set, r.scan("SSCAN", 1)
 	case "hash":
-		e.Type, e.Members = rdb.Hash, r.scan("HSCAN", 2)
+		e.Type, e.Members = rdb.Hash, r.withDeadlines(r.scan("HSCAN", 2))
 	case "zset":
 		e.Type, e.Members = rdb.SortedSet, r.scan("ZSCAN", 2)
 	case "none", "":
@@ -207,6 +208,25 @@ func (r *pieceReader) scan(name string, width int) (members []rdb.Member) {
 	})
 	slices.SortFunc(members, func(a, b rdb.Member) int { return bytes.Compare(a.Name, b.Name) })
 	return slices.CompactFunc(members, func(a, b rdb.Member) bool { return bytes.Equal(a.Name, b.Name) }) // as a scan may repeat some
+}
+
+// withDeadlines adds those to a hash's fields, and leaves out any that have gone since.
+func (r *pieceReader) withDeadlines(fields []rdb.Member) []rdb.Member {
+	if r.server.Format() < int(command.DeadlinesSince) {
+		return fields
+	}
+	for run := range runs(fields, func(m rdb.Member) int { return memberBytes + len(m.Name) }) {
+		ask := Command{"HPEXPIRETIME", r.key, "FIELDS", len(run)}
+		for _, m := range run {
+			ask = append(ask, m.Name)
+		}
+		for i, at := range r.do(ask).at(0).all() {
+			if at.number() != neverExpires {
+				run[i].ExpiresAt = at.number()
+			}
+		}
+	}
+	return slices.DeleteFunc(fields, func(m rdb.Member) bool { return m.ExpiresAt == missing })
 }
 
 func (r *pieceReader) stream() *rdb.StreamValue {

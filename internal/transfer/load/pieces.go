@@ -82,8 +82,11 @@ func head(e *rdb.Entry) *rdb.Entry {
 // Pieces returns the commands that replace a key with an entry, in Homestead or in Valkey. Each piece is small enough
 // for one transaction. Most keys have one piece, of one command.
 func Pieces(e *rdb.Entry) [][]Command {
+	if e.FieldsExpire() {
+		return expiringPieces(e)
+	}
 	first := head(e)
-	pieces := [][]Command{{{"RESTORE", e.Key, first.ExpiresAt, rdb.AppendPayload(nil, &first.Value), "REPLACE", "ABSTTL"}}}
+	pieces := [][]Command{{restore(first)}}
 	if first == e {
 		return pieces
 	} else if e.Type == rdb.Stream {
@@ -96,6 +99,23 @@ func Pieces(e *rdb.Entry) [][]Command {
 		pieces = append(pieces, []Command{{"PEXPIREAT", e.Key, e.ExpiresAt}})
 	}
 	return pieces
+}
+
+func restore(e *rdb.Entry) Command {
+	return Command{"RESTORE", e.Key, e.ExpiresAt, rdb.AppendPayload(nil, &e.Value), "REPLACE", "ABSTTL"}
+}
+
+// expiringPieces gives fields their deadlines by commands, as Valkey and Redis cannot read each other's payloads of those.
+func expiringPieces(e *rdb.Entry) [][]Command {
+	lasting := *e
+	lasting.Members = slices.Clone(e.Members)
+	var deadlines [][]Command
+	for i, m := range e.Members {
+		if lasting.Members[i].ExpiresAt = 0; m.ExpiresAt != 0 {
+			deadlines = append(deadlines, []Command{{"HPEXPIREAT", e.Key, m.ExpiresAt, "FIELDS", 1, m.Name}})
+		}
+	}
+	return append(Pieces(&lasting), deadlines...)
 }
 
 func addMembers(e *rdb.Entry, members []rdb.Member) Command {

@@ -99,7 +99,9 @@ func requireStill(item *Item) []Command {
 func (s *Server) Write(ctx context.Context, changes []*Change, intend func([]*Change) error) error {
 	var notBefore int64
 	for _, c := range changes {
-		if c.pieces = [][]Command{{{"DEL", c.To.Key}}}; c.To.Type != 0 {
+		if c.pieces = [][]Command{{{"DEL", c.To.Key}}}; c.To.FieldsExpire() { // between two pieces, a field could expire and fail the guard
+			c.pieces = [][]Command{{restore(c.To)}}
+		} else if c.To.Type != 0 {
 			c.pieces = Pieces(c.To)
 		}
 		if len(c.pieces) > 1 && c.To.Type == rdb.Stream {
