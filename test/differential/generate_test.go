@@ -30,10 +30,10 @@ type generator struct {
 	symbols func(name string) []string
 }
 
-// tested lists the commands that Valkey has too, and that one partition answers. Streams and
-// scripts have tests of their own.
+// tested lists the commands that Valkey has too, and that one partition answers. Streams,
+// scripts and pub/sub have tests of their own.
 var tested = slices.DeleteFunc(slices.Clone(command.All()), func(s *command.Spec) bool {
-	return !s.Transactional() || s.Flags&(command.Guard|command.Scripted) != 0 || s.Group == "stream" || s.Group == "homestead" ||
+	return !s.Transactional() || s.Flags&(command.Guard|command.Scripted) != 0 || s.Group == "stream" || s.Group == "pubsub" || s.Group == "homestead" ||
 		s.Name == "memory" || // each store counts its own bytes
 		s.Name == "dump" || strings.HasPrefix(s.Name, "restore") // one value has many payloads: see package rdb
 })

@@ -33,7 +33,7 @@ const (
 	// for the caller to fill with the Watch's Since.
 	Versions
 	// Ready is a read for blocked clients, since format 6. Commands[0] is a Wait's Condition, and the
-	// reply is the number of those that could now be served.
+	// reply is the number of those that could now be served. A survey in this mode is a published.Reader's.
 	Ready
 	// Relay is the cluster's own work on feeds and sends, since format 6. Commands[0] begins with an event.Op.
 	Relay

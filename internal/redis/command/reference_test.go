@@ -17,7 +17,7 @@ const (
 
 var groupTitles = map[string]string{
 	"homestead": "Homestead's own", "string": "Strings and counters", "generic": "Keys and expiry", "hash": "Hashes",
-	"list": "Lists", "set": "Sets", "sorted-set": "Sorted sets", "stream": "Streams", "scripting": "Scripts", "transactions": "Transactions",
+	"list": "Lists", "set": "Sets", "sorted-set": "Sorted sets", "stream": "Streams", "pubsub": "Pub/sub", "scripting": "Scripts", "transactions": "Transactions",
 	"connection": "Connections", "server": "The server",
 }
 
@@ -62,7 +62,7 @@ func TestTableIsConsistent(t *testing.T) {
 			t.Errorf("nothing runs %s", spec.Name)
 		}
 	}
-	if name := []byte("PUBLISH"); Lookup(name) != nil || !Unsupported(name) {
+	if name := []byte("PFADD"); Lookup(name) != nil || !Unsupported(name) {
 		t.Errorf("%s should be unsupported", name)
 	}
 }

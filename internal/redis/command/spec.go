@@ -43,6 +43,8 @@ const (
 	Audited
 	// Format8 marks a command that is refused until the cluster writes that format.
 	Format8
+	// Publishes marks a write whose key is a channel.
+	Publishes
 )
 
 // MaxCommands is more than there are.

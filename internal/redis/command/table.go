@@ -42,7 +42,11 @@ const (
 	expiryOptions  = "EX seconds|PX milliseconds|EXAT unix-seconds|PXAT unix-milliseconds"
 )
 
-const blockingWrite = Write | Returns | Blocks
+const (
+	blockingWrite = Write | Returns | Blocks
+	publishes     = Write | Frees | Publishes | Format8
+	subscribes    = Connection | ReadOnly | Format8
+)
 
 // table lists every command, in the order of the reference.
 var table = []struct {
@@ -241,6 +245,17 @@ var table = []struct {
 		{"xgroup", -2, Write, secondWord, xgroup, "CREATE|SETID|DESTROY|CREATECONSUMER|DELCONSUMER key group [id|$|consumer] [MKSTREAM] [RESUME] [ENTRIESREAD count]", "Manages consumer groups."},
 		{"xinfo", -2, ReadOnly, secondWord, xinfo, "STREAM|GROUPS|CONSUMERS key [group] [FULL [COUNT count]]", "Describes a stream, its groups or a group's consumers."},
 	}},
+	{"pubsub", []row{
+		{"publish", 3, publishes, oneKey, publish(false), "channel message", "Sends a message to the channel's subscribers [in every region](pubsub.md)."},
+		{"spublish", 3, publishes, oneKey, publish(true), "channel message", "PUBLISH for those who have used SSUBSCRIBE."},
+		{"subscribe", -2, subscribes, noKeys, nil, "channel [channel ...]", "Has the connection get the channels' messages."},
+		{"psubscribe", -2, subscribes, noKeys, nil, "pattern [pattern ...]", "SUBSCRIBE for the channels that match."},
+		{"ssubscribe", -2, subscribes, noKeys, nil, "channel [channel ...]", "SUBSCRIBE for SPUBLISH's messages."},
+		{"unsubscribe", -1, Connection, noKeys, nil, "[channel ...]", "Undoes SUBSCRIBE."},
+		{"punsubscribe", -1, Connection, noKeys, nil, "[pattern ...]", "Undoes PSUBSCRIBE."},
+		{"sunsubscribe", -1, Connection, noKeys, nil, "[channel ...]", "Undoes SSUBSCRIBE."},
+		{"pubsub", -2, Connection | ReadOnly, noKeys, nil, "CHANNELS|SHARDCHANNELS [pattern] | NUMSUB|SHARDNUMSUB [channel ...] | NUMPAT", "Describes this node's subscriptions."},
+	}},
 	{"scripting", []row{
 		{"eval", -3, Scripted | Write | Frees | Returns, afterScript, eval, "script" + scriptOptions, "Runs a Lua script in one partition, as one write."},
 		{"evalsha", -3, Scripted | Write | Frees | Returns, afterScript, evalSHA, "sha1" + scriptOptions, "Runs a script that this node has seen."},
@@ -285,7 +300,6 @@ var table = []struct {
 var unsupportedTable = []struct{ what, names string }{
 	{"Functions, apart from [Homestead's own](clients.md#settings-for-each-client)", "fcall fcall_ro function"},
 	{"Waiting for replicas", "wait waitaof"},
-	{"Publish and subscribe", "psubscribe publish pubsub punsubscribe spublish ssubscribe subscribe sunsubscribe unsubscribe"},
 	{"Bitmaps and HyperLogLog", "bitcount bitfield bitfield_ro bitop bitpos getbit setbit pfadd pfcount pfdebug pfmerge pfselftest"},
 	{"Geospatial indexes", "geoadd geodist geohash geopos georadius georadius_ro georadiusbymember georadiusbymember_ro geosearch geosearchstore"},
 	{"Whole databases", "clusterscan move randomkey swapdb"},

@@ -36,6 +36,8 @@ const (
 	Unfenced
 	// Split has the lane's new split.Record, since format 8.
 	Split Kind = 100
+	// Published has a Message, since format 8.
+	Published Kind = 112
 )
 
 // An Event is something that a write has done, beside its effects.

@@ -67,6 +67,7 @@ func (c *conn) anonymous() bool { return c.right == 0 && c.identity.Load().user 
 // takeRights gives the connection those that its user has now, if it has signed in with a password that still holds.
 func (c *conn) takeRights(id *identity) {
 	c.users = c.server.options.Users.Table()
+	defer c.followRights(c.user)
 	switch user := c.users.Named(id.user); {
 	case id.user == "", user != nil && c.users != nil && !slices.Contains(user.PasswordHashes, id.passwordHash):
 		c.user = new(access.User)

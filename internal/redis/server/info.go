@@ -21,7 +21,7 @@ import (
 // info runs INFO [section ...].
 func (c *conn) info(wanted [][]byte) error {
 	s := c.server
-	stats := s.Stats()
+	stats, hub := s.Stats(), s.hub.Stats()
 	_, port := slotmap.Split(s.options.Self.ClientAddr)
 	loading := 0
 	if s.options.Closed != "" {
@@ -40,7 +40,7 @@ func (c *conn) info(wanted [][]byte) error {
 		}},
 		{"Clients", resp.Fields{
 			"connected_clients", stats.Connections, "maxclients", s.seats(),
-			"blocked_clients", s.blocked.Len(), "client_buffered_bytes", stats.BufferedBytes,
+			"blocked_clients", s.blocked.Len(), "pubsub_clients", hub.Subscribers, "client_buffered_bytes", stats.BufferedBytes,
 		}},
 		{"Memory", resp.Fields{
 			"used_memory", heap, "used_memory_human", humanSize(heap), "used_memory_rss", resident, "used_memory_rss_human", humanSize(resident),
@@ -51,6 +51,7 @@ func (c *conn) info(wanted [][]byte) error {
 			"total_connections_received", stats.Accepted, "total_commands_processed", stats.Commands, "instantaneous_ops_per_sec", s.commandsPerSecond.Load(),
 			"rejected_connections", stats.Rejected, "evicted_clients", stats.Dropped,
 			"acl_access_denied_auth", stats.AuthFailures, "tryagain_replies", stats.Refused, "unknown_replies", stats.Unknown,
+			"pubsub_channels", hub.Channels, "pubsub_patterns", hub.Patterns, "pubsubshard_channels", hub.ShardChannels, "pubsub_closed_clients", hub.Lost,
 		}},
 		{"Replication", resp.Fields{"role", "master", "connected_slaves", 0}},
 		{"CPU", resp.Fields{"used_cpu_sys", fmt.Sprintf("%.6f", system.Seconds()), "used_cpu_user", fmt.Sprintf("%.6f", user.Seconds())}},

@@ -110,7 +110,7 @@ func (c *conn) runInput(buf []byte) {
 		c.stopReading()
 	}
 	for size := 1; size > 0 && len(buf) > 0 && !c.stopped.Load(); buf = buf[size:] {
-		if size = 0; c.skipper == nil && c.right != 0 {
+		if size = 0; c.skipper == nil && c.right != 0 && !c.onlySubscribes() {
 			size = c.runBatch(buf)
 		}
 		if size == 0 && !c.stopped.Load() {

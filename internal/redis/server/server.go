@@ -38,6 +38,7 @@ import (
 	"github.com/homestead-db/homestead/internal/redis/handshake"
 	"github.com/homestead-db/homestead/internal/redis/keyspace"
 	"github.com/homestead-db/homestead/internal/redis/library"
+	"github.com/homestead-db/homestead/internal/redis/pubsub"
 	"github.com/homestead-db/homestead/internal/redis/script"
 	"github.com/homestead-db/homestead/internal/redis/session"
 	"github.com/homestead-db/homestead/internal/redis/slotmap"
@@ -129,6 +130,7 @@ type Stats struct {
 type Server struct {
 	scripts    script.Cache
 	blocked    blocking.Room
+	hub        pubsub.Hub
 	options    Options
 	limits     limits
 	tokens     *session.Issuer
@@ -217,6 +219,7 @@ func newServer(o Options, l limits) (*Server, error) {
 		s.handshakes = handshake.NewTurns(o.TLS)
 	}
 	s.stopping, s.stop = context.WithCancel(context.Background())
+	s.hub.Context, s.hub.Cluster, s.hub.Backend, s.hub.Logger = s.stopping, o.Cluster, o.Backend, o.Logger
 	s.closing, s.closeHeld = context.WithCancel(s.stopping)
 	s.pulse.beat.Store(int64(poll.Now()))
 	s.running.Go(s.patrol)

@@ -1,0 +1,218 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/homestead-db/homestead/internal/base/partition"
+	"github.com/homestead-db/homestead/internal/core/call"
+	"github.com/homestead-db/homestead/internal/core/published"
+	"github.com/homestead-db/homestead/internal/redis/command"
+	events "github.com/homestead-db/homestead/internal/redis/event"
+	"github.com/homestead-db/homestead/internal/redis/resp"
+)
+
+// A station publishes on one channel from any process, and has listeners at any. Each message is the number of its
+// attempt, and its transaction also appends that to a list. So the list is what every listener must hear a part of.
+type station struct {
+	*world
+	channel   string
+	attempts  int
+	listeners []*listener
+	stopped   bool
+}
+
+type listener struct {
+	via     *process
+	heard   []int
+	heardAt time.Duration
+	// All from the attempt numbered first were made after it had begun.
+	first   int
+	failure error
+}
+
+// call gives up after a request's time, as the process may have died.
+func (s *station) call(via *process, r call.Request, done func(*call.Result)) {
+	c, ended := &call.Call{Request: r}, false
+	end := func(result call.Result) {
+		if !ended {
+			ended = true
+			s.after(microsecond, func() { done(&result) })
+		}
+	}
+	c.Done = func(c *call.Call) { end(c.Result) }
+	s.after(call.Timeout+100*millisecond, func() { end(call.Result{Outcome: call.Unknown}) })
+	if l := via.life; l != nil {
+		l.do(func() { l.deliver(l.host.Prepare(c)) })
+	}
+}
+
+func (s *station) request(kind call.Kind, commands ...[]string) call.Request {
+	r := call.Request{Kind: kind, Stream: call.Stream(s.nextStream()), Partition: []byte(s.channel), Slot: partition.Slot([]byte(s.channel))}
+	r.Program.Mode = command.Atomic
+	for _, words := range commands {
+		var args [][]byte
+		for _, word := range words {
+			args = append(args, []byte(word))
+		}
+		r.Program.Commands = append(r.Program.Commands, args)
+	}
+	return r
+}
+
+func (s *station) anyProcess() *process { return s.processes[s.random.IntN(len(s.processes))] }
+
+// publish makes one attempt in five abort, and now and then moves the channel.
+func (s *station) publish(via *process) {
+	s.attempts++
+	n := strconv.Itoa(s.attempts)
+	r := s.request(call.Write, []string{"publish", s.channel, n}, []string{"rpush", s.channel, n}, []string{"hs.require", s.channel, pick(s.random, "exists", "exists", "exists", "exists", "missing")})
+	if s.chance(0.03) {
+		r.Kind, r.Region, r.Program = call.Move, s.anyProcess().node.Region, command.Program{}
+	}
+	s.call(via, r, func(*call.Result) {})
+}
+
+func (s *station) keepPublishing() {
+	if !s.stopped {
+		s.publish(s.anyProcess())
+		s.after(s.between(0, 60*millisecond), s.keepPublishing)
+	}
+}
+
+// listen has another take the place of one that fails.
+func (s *station) listen(via *process) *listener {
+	l, life, stream := &listener{via: via}, via.life, call.Stream(s.nextStream())
+	again := func(failure error) {
+		if l.failure = failure; !s.stopped {
+			s.after(200*millisecond, func() { s.listen(via) })
+		}
+	}
+	if life == nil {
+		again(nil)
+		return l
+	}
+	s.listeners = append(s.listeners, l)
+	reader := published.NewReader(life.shape.Map(), partition.Slot([]byte(s.channel)), s.now)
+	var ask func()
+	ask = func() {
+		s.call(via, reader.Request(stream), func(result *call.Result) {
+			if via.life != life {
+				again(fmt.Errorf("%s has stopped", via.node.Name))
+			} else if err := reader.Take(result, life.shape.Map(), s.now, func(m *events.Message) { s.hear(l, m) }); err != nil {
+				again(err)
+			} else {
+				if l.first == 0 && reader.Begun() {
+					l.first = s.attempts + 1
+				}
+				s.after(pick(s.random, microsecond, microsecond, 20*millisecond), ask)
+			}
+		})
+	}
+	ask()
+	return l
+}
+
+func (s *station) hear(l *listener, m *events.Message) {
+	if string(m.Channel) != s.channel {
+		return
+	}
+	n, _ := strconv.Atoi(string(m.Text))
+	if l.heard, l.heardAt = append(l.heard, n), s.now; s.chance(0.1) {
+		s.call(l.via, s.request(call.Read, []string{"lpos", s.channel, string(m.Text)}), func(result *call.Result) {
+			s.expect(string(result.Reply) != "*1\r\n$-1\r\n", "%s heard %d, and then could not read its write", l.via.node.Name, n)
+		})
+	}
+}
+
+// check returns how many messages were heard.
+func (s *station) check() (heard int) {
+	s.stopped = true
+	s.run(published.Patience + 2*call.Timeout)
+	var reply resp.Value
+	s.await(recoveryTime, func() (lacking string) {
+		var err error
+		reply, err = s.askAny(call.StrongRead, s.channel, "LRANGE", s.channel, "0", "-1")
+		return errorText(err)
+	})
+	var all []int
+	for v := range reply.Elements() {
+		n, _ := strconv.Atoi(string(v.Bytes))
+		all = append(all, n)
+	}
+	for _, l := range s.listeners {
+		from := len(all)
+		if heard += len(l.heard); len(l.heard) > 0 {
+			from = slices.Index(all, l.heard[0])
+			s.expect(from >= 0 && slices.Equal(l.heard, all[from:min(from+len(l.heard), len(all))]), "%s heard %v of %v", l.via.node.Name, l.heard, all)
+		}
+		missed := slices.ContainsFunc(all[:from], func(n int) bool { return l.first > 0 && n >= l.first }) && (len(l.heard) > 0 || l.failure == nil)
+		s.expect(!missed, "%s began before %d, and heard %v of %v", l.via.node.Name, l.first, l.heard, all)
+		s.expect(l.failure != nil || from+len(l.heard) == len(all), "%s still listens, and heard only %v of %v", l.via.node.Name, l.heard, all)
+	}
+	return heard
+}
+
+func TestMessagesComeInOrderOrTheirListenerFails(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, 8, func(seed uint64) error {
+		random := newRandom(seed)
+		l, draw := randomLayout(random), drawTorment
+		if seed%4 == 0 {
+			l.regions, draw = min(l.regions, 3), drawSplitting
+		}
+		script := draw(random, &l)
+		w := newWorld(random, l, flaggedTrace())
+		return w.attempt(func() {
+			w.await(recoveryTime, w.unsettled)
+			s := &station{world: w, channel: fmt.Sprint("news", seed)}
+			for range 6 {
+				s.listen(s.anyProcess())
+			}
+			s.keepPublishing()
+			w.run(second)
+			script(w)
+			w.endFaults()
+			w.await(recoveryTime, w.unsettled)
+			w.run(second)
+			w.expect(s.check() > 0, "nothing was heard")
+			w.conclude()
+		})
+	})
+}
+
+func TestListenersOutliveALeaderAndAHomeAndHearAtOnce(t *testing.T) {
+	t.Parallel()
+	for name, fault := range regionFaults {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			playOn(t, referenceLayout(), 1, func(w *world) {
+				s := &station{world: w, channel: w.homed(usWest, "news")}
+				near, far := s.listen(w.gateway(usEast)), s.listen(w.gateway(euNorth))
+				w.run(3 * second)
+				began := w.now
+				s.call(w.gateway(usWest), s.request(call.Write, []string{"publish", s.channel, "0"}, []string{"rpush", s.channel, "0"}), func(*call.Result) {})
+				w.run(second)
+				// A write waits for 60 ms there, and eu-north is 90 ms away.
+				w.expect(len(far.heard) == 1 && near.heardAt-began < 90*millisecond && far.heardAt-began < 180*millisecond, "they heard after %v and %v", near.heardAt-began, far.heardAt-began)
+
+				s.keepPublishing()
+				for _, p := range w.nodesIn(euNorth) {
+					restart := w.kill(p)
+					w.run(2 * second)
+					restart()
+					w.await(recoveryTime, w.unsettled)
+				}
+				end := fault(w, usWest)
+				w.run(10 * second)
+				end()
+				w.await(20*second, w.unsettled)
+				s.check()
+				w.expect(near.failure == nil && far.failure == nil, "the listeners failed with %v and %v", near.failure, far.failure)
+			})
+		})
+	}
+}

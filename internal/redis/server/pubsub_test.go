@@ -1,0 +1,100 @@
+package server
+
+import (
+	"bytes"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/homestead-db/homestead/internal/core/call"
+	"github.com/homestead-db/homestead/internal/core/lane"
+	"github.com/homestead-db/homestead/internal/core/published"
+	"github.com/homestead-db/homestead/internal/redis/access"
+)
+
+// A publishingBackend keeps one backlog for all shards, so its tests have channels in one.
+type publishingBackend struct {
+	*fakeBackend
+	backlog published.Backlog
+}
+
+func (b *publishingBackend) Submit(c *call.Call) {
+	b.locked(func() {
+		if published.IsRequest(&c.Request) {
+			c.Reply = b.backlog.Answer(nil, c.Program.Commands[0], lane.Vector{b.position})
+		} else if b.run(c); c.Kind == call.Write {
+			b.backlog.Applied(0, b.position, bytes.Clone(b.runner.Events()), func() time.Duration { return 0 })
+		}
+		time.AfterFunc(time.Millisecond, func() { c.Done(c) })
+	})
+}
+
+func startPublishing(t *testing.T, users *access.Users) (r *rig, b *publishingBackend) {
+	r = startRig(t, func(o *Options, _ *limits) {
+		b = &publishingBackend{o.Backend.(*fakeBackend), published.Backlog{MaxBytes: 1 << 20}}
+		o.Backend, o.Users = b, users
+	})
+	return r, b
+}
+
+func TestSubscribingHasItsPlaceInAPipeline(t *testing.T) {
+	t.Parallel()
+	r, _ := startPublishing(t, nil)
+	p, publisher := r.dial(), r.dial()
+	p.send("SET k 1", "SUBSCRIBE a{x} b{x}", "GET k", "PING", "MULTI")
+	p.expect("OK", `["subscribe" "a{x}" 1]`, `["subscribe" "b{x}" 2]`, "-ERR Can't execute 'get'…", `["pong" ""]`, "-ERR Can't execute 'multi'…")
+	publisher.play(`PUBLISH a{x} one -> 1
+		MULTI -> OK
+		SUBSCRIBE c -> -ERR Command not allowed…
+		DISCARD -> OK
+		HS.DO {y} RUN 3 PUBLISH a{x} stray -> -CROSSSLOT…
+		HS.DO {x} RUN 3 PUBLISH a{x} undone 3 HS.REQUIRE k{x} EXISTS -> -ABORTED…
+		EVAL_RO return(redis.call('publish','a{x}','read')) 0 -> -ERR…
+		HS.DO {x} ONCE id RUN 3 PUBLISH b{x} two -> [… [0]]
+		HS.DO {x} ONCE id RUN 3 PUBLISH b{x} two -> [… [0]]
+		PUBLISH ` + strings.Repeat("c", 1025) + ` long -> -ERR channel or pattern exceeds…
+		SUBSCRIBE ` + strings.Repeat("c", 1025) + ` -> -ERR channel or pattern exceeds…
+		PUBLISH a{x} three -> 1`)
+	p.expect(`["message" "a{x}" "one"]`, `["message" "b{x}" "two"]`, `["message" "a{x}" "three"]`)
+	p.send("RESET", "GET k")
+	p.expect("RESET", `"1"`)
+	p.play(`SUBSCRIBE a{x} -> ["subscribe" "a{x}" 1]`)
+	must(t, p.Close())
+	eventually(t, "the hub is empty", func() bool { s := r.hub.Stats(); return s.Subscribers+s.Channels == 0 })
+}
+
+func TestASubscriberThatMayHaveMissedAMessageIsClosed(t *testing.T) {
+	t.Parallel()
+	r, b := startPublishing(t, nil)
+	p := r.dial()
+	p.play(`SUBSCRIBE a -> ["subscribe" "a" 1]`)
+	b.locked(func() { b.position++ }) // as when a leader has taken a copy of the data
+	r.dial().play("PUBLISH a later -> …")
+	p.expectEnd()
+	r.dial().play(`SUBSCRIBE a -> ["subscribe" "a" 1]`)
+}
+
+func TestPatternsLimitChannels(t *testing.T) {
+	t.Parallel()
+	users := usersOf(t, userWith(t, "root", access.Admin), userWith(t, "shop", access.Write, "live:*"))
+	r, _ := startPublishing(t, users)
+	root, shop := r.dial(), r.dial()
+	root.play(`SUBSCRIBE secret -> -NOAUTH…
+		AUTH root secret -> OK
+		SUBSCRIBE secret -> ["subscribe" "secret" 1]`)
+	shop.play(`AUTH shop secret -> OK
+		PUBLISH secret x -> -NOPERM…
+		EVAL return(redis.call('publish','{k}secret','x')) 1 live:{k} -> -NOPERM…
+		SUBSCRIBE live:a secret -> -NOPERM…
+		SSUBSCRIBE secret -> -NOPERM…
+		PSUBSCRIBE * -> -NOPERM…
+		PUBSUB NUMSUB secret -> -NOPERM…
+		PUBSUB CHANNELS -> []
+		PSUBSCRIBE live:{a}* -> ["psubscribe" "live:{a}*" 1]`)
+	must(t, users.Replace([]access.User{userWith(t, "root", access.Admin), userWith(t, "shop", access.Write, "other:*")}))
+	shop.send("PING")
+	if v, err := shop.next(); err == nil {
+		t.Errorf("a subscriber whose patterns have changed got %v", v)
+	}
+	root.play(`PING -> ["pong" ""]`)
+}
