@@ -19,6 +19,7 @@ import (
 	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/core/lane"
+	"github.com/homestead-db/homestead/internal/core/published"
 	"github.com/homestead-db/homestead/internal/core/watches"
 	"github.com/homestead-db/homestead/internal/redis/admission"
 	"github.com/homestead-db/homestead/internal/redis/command"
@@ -45,6 +46,7 @@ type fakeBackend struct {
 	shard    *store.Bank
 	writes   *store.Pending
 	runner   command.Runner
+	backlog  published.Backlog // of all shards, so a test's channels must share one
 	position lane.Position
 	removed  map[uint64]uint64 // the position of each key's last removal
 	far      bool              // TryRead declines
@@ -58,7 +60,7 @@ type fakeBackend struct {
 func newFakeBackend(t testing.TB, cluster *topology.Cluster) *fakeBackend {
 	shard, _, err := store.NewMemory().Shard(topology.SlotRange{End: topology.Slots})
 	must(t, err)
-	return &fakeBackend{cluster: cluster, shard: shard, writes: shard.NewPending(), removed: map[uint64]uint64{}}
+	return &fakeBackend{cluster: cluster, shard: shard, writes: shard.NewPending(), removed: map[uint64]uint64{}, backlog: published.Backlog{MaxBytes: 1 << 20}}
 }
 
 func (b *fakeBackend) locked(f func()) {
@@ -114,6 +116,11 @@ func (b *fakeBackend) Submit(c *call.Call) {
 			go c.Done(c)
 			return
 		}
+		if published.IsRequest(&c.Request) {
+			c.Reply = b.backlog.Answer(nil, c.Program.Commands[0], lane.Vector{b.position})
+			time.AfterFunc(time.Millisecond, func() { c.Done(c) })
+			return
+		}
 		if b.refusal != "" {
 			go endAs(c, call.Refused, b.refusal)
 			return
@@ -149,6 +156,7 @@ func (b *fakeBackend) run(c *call.Call) {
 		for _, hash := range b.runner.Removed() {
 			b.removed[hash] = uint64(b.position)
 		}
+		b.backlog.Applied(0, b.position, b.runner.Events(), func() time.Duration { return 0 })
 		effects = b.writes.Commit(&tx, uint64(b.position), nil)
 		err = errors.Join(tx.End(), b.shard.Apply(effects))
 		b.writes.Release(uint64(b.position))

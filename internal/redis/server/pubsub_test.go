@@ -1,45 +1,15 @@
 package server
 
 import (
-	"bytes"
 	"strings"
 	"testing"
-	"time"
 
-	"github.com/homestead-db/homestead/internal/core/call"
-	"github.com/homestead-db/homestead/internal/core/lane"
-	"github.com/homestead-db/homestead/internal/core/published"
 	"github.com/homestead-db/homestead/internal/redis/access"
 )
 
-// A publishingBackend keeps one backlog for all shards, so its tests have channels in one.
-type publishingBackend struct {
-	*fakeBackend
-	backlog published.Backlog
-}
-
-func (b *publishingBackend) Submit(c *call.Call) {
-	b.locked(func() {
-		if published.IsRequest(&c.Request) {
-			c.Reply = b.backlog.Answer(nil, c.Program.Commands[0], lane.Vector{b.position})
-		} else if b.run(c); c.Kind == call.Write {
-			b.backlog.Applied(0, b.position, bytes.Clone(b.runner.Events()), func() time.Duration { return 0 })
-		}
-		time.AfterFunc(time.Millisecond, func() { c.Done(c) })
-	})
-}
-
-func startPublishing(t *testing.T, users *access.Users) (r *rig, b *publishingBackend) {
-	r = startRig(t, func(o *Options, _ *limits) {
-		b = &publishingBackend{o.Backend.(*fakeBackend), published.Backlog{MaxBytes: 1 << 20}}
-		o.Backend, o.Users = b, users
-	})
-	return r, b
-}
-
 func TestSubscribingHasItsPlaceInAPipeline(t *testing.T) {
 	t.Parallel()
-	r, _ := startPublishing(t, nil)
+	r := startRig(t, nil)
 	p, publisher := r.dial(), r.dial()
 	p.send("SET k 1", "SUBSCRIBE a{x} b{x}", "GET k", "PING", "MULTI")
 	p.expect("OK", `["subscribe" "a{x}" 1]`, `["subscribe" "b{x}" 2]`, "-ERR Can't execute 'get'…", `["pong" ""]`, "-ERR Can't execute 'multi'…")
@@ -65,10 +35,10 @@ func TestSubscribingHasItsPlaceInAPipeline(t *testing.T) {
 
 func TestASubscriberThatMayHaveMissedAMessageIsClosed(t *testing.T) {
 	t.Parallel()
-	r, b := startPublishing(t, nil)
+	r := startRig(t, nil)
 	p := r.dial()
 	p.play(`SUBSCRIBE a -> ["subscribe" "a" 1]`)
-	b.locked(func() { b.position++ }) // as when a leader has taken a copy of the data
+	r.backend.locked(func() { r.backend.position++ }) // as when a leader has taken a copy of the data
 	r.dial().play("PUBLISH a later -> …")
 	p.expectEnd()
 	r.dial().play(`SUBSCRIBE a -> ["subscribe" "a" 1]`)
@@ -77,7 +47,7 @@ func TestASubscriberThatMayHaveMissedAMessageIsClosed(t *testing.T) {
 func TestPatternsLimitChannels(t *testing.T) {
 	t.Parallel()
 	users := usersOf(t, userWith(t, "root", access.Admin), userWith(t, "shop", access.Write, "live:*"))
-	r, _ := startPublishing(t, users)
+	r := startRig(t, func(o *Options, _ *limits) { o.Users = users })
 	root, shop := r.dial(), r.dial()
 	root.play(`SUBSCRIBE secret -> -NOAUTH…
 		AUTH root secret -> OK
