@@ -9,10 +9,10 @@ import (
 )
 
 const (
-	// The gauge looks every stallInterval, or every idleStallInterval while the process uses under idleProcessors.
+	// The gauge looks every health.StallInterval, or every idleStallInterval while the process uses under idleProcessors.
 	// A look costs a wake-up, and an idle node's stalls delay few calls.
-	stallInterval, idleStallInterval = 10 * time.Millisecond, 250 * time.Millisecond
-	idleProcessors                   = 0.05
+	idleStallInterval = 250 * time.Millisecond
+	idleProcessors    = 0.05
 )
 
 // A stallGauge measures the share of the time in which a call would find the process standing still, by how late a
@@ -26,19 +26,14 @@ func (g *stallGauge) watch(ctx context.Context) {
 	for due := time.Now(); ctx.Err() == nil; {
 		interval := idleStallInterval
 		if g.busy.Load() {
-			interval = stallInterval
+			interval = health.StallInterval
 		}
 		due = due.Add(interval)
 		time.Sleep(time.Until(due))
 		late := time.Since(due)
-		g.lost.Add(int64(lostTime(late, interval)))
+		g.lost.Add(int64(health.LostTime(late, interval)))
 		due = due.Add(late.Truncate(interval))
 	}
-}
-
-// lostTime counts an interval for each look, made or missed, that was over health.StallTime late.
-func lostTime(late, interval time.Duration) time.Duration {
-	return (late - health.StallTime + interval - 1).Truncate(interval)
 }
 
 // take returns the share of a span that has just ended, in which the process used so much processor time.

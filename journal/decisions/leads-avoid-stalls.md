@@ -11,7 +11,7 @@ A write meets its leader twice and a read once, and no protocol hides a leader t
 | The kernel's stolen time | It has no lengths, and misses a stopped process. On 48 machines, one that lost 40% of its time stalled for 8%. It stays, for starvation. |
 | The lateness of the host's turns, less the processor time | A busy node's other threads excuse any stall under 10 ms. |
 | A sleep of 4 ms, as in the trial | 250 wake-ups a second, on idle nodes too. |
-| **A timer every 10 ms, or every 250 on a node that uses under 5% of a core** | It samples, so one second's figure is rough. Each look that is over 2 ms late counts for its whole interval, which makes the mean right at either rate. |
+| **A timer every 20 ms, or every 250 on a node that uses under 5% of a core** | It samples, so one second's figure is rough. Each look that is over 2 ms late counts for its whole interval, which makes the mean right at either rate. Every 10 ms cost 1% of the shop's processor time. |
 
 A process whose own threads fill the machine seems to stall too. Its leads then go only to a machine with room, which is no mistake.
 

@@ -11,6 +11,10 @@ import (
 // One torment in stallEvery is on noisy machines.
 const stallEvery = 6
 
+// A stall of over longStall is recorded as a pause. A node must answer in time in spite of shorter ones, though
+// it may meet one at each end of a call.
+const longStall = 35 * millisecond
+
 // keepStalling has a machine stand still at random, for some share of the time, and its node's gauge show that.
 func (w *world) keepStalling(p *process, share float64, random *rand.Rand) (end func()) {
 	var (
@@ -23,8 +27,12 @@ func (w *world) keepStalling(p *process, share float64, random *rand.Rand) (end 
 		w.after(gap+length, next)
 		w.after(gap, func() {
 			if l := p.life; l != nil && !over {
+				unseen := time.Duration(random.Int64N(int64(health.StallInterval)))
+				if lost += health.LostTime(length-unseen, health.StallInterval); length > longStall {
+					w.after(length, w.pause(p))
+					return
+				}
 				l.paused.shut++
-				lost += max(length-health.StallTime, 0)
 				w.after(length, func() { l.reopen(&l.paused) })
 			}
 		})
