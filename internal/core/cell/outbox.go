@@ -28,8 +28,9 @@ func (r relayed) Owns(id lane.ID) bool {
 	return r.leader != nil && r.leader.serving && r.leader.sequencer(id) != nil
 }
 
-func (s *sequencing) Feeds() (*event.Catalog, bool) { return s.relay.Feeds(s.lane) }
-func (s *sequencing) NewestFeed() event.FeedID      { return s.relay.NewestFeed() }
+func (s *sequencing) Feeds() (*event.Catalog, bool)     { return s.relay.Feeds(s.lane) }
+func (s *sequencing) RefusesSends(events []byte) string { return s.relay.RefusesSends(events) }
+func (s *sequencing) NewestFeed() event.FeedID          { return s.relay.NewestFeed() }
 
 // SetLogBudget says how many full segments the node keeps at most, and how to measure them.
 func (c *Cell) SetLogBudget(segments uint32, ruler wal.Ruler) {

@@ -76,8 +76,8 @@ func (r *Relay) callInOrder(c *call.Call, done func(reply resp.Value, err error)
 	r.env.Call(c, func() { done(replyOf(c)) })
 }
 
-func (r *Relay) advanceCall(progress *event.Progress) *call.Call {
-	return laneCall(call.Write, r.cluster, r.shard, r.duty, event.Advance, event.Encode(progress))
+func (r *Relay) advanceCall(progress *event.Progress, more ...[]byte) *call.Call {
+	return laneCall(call.Write, r.cluster, r.shard, r.duty, event.Advance, append([][]byte{event.Encode(progress)}, more...)...)
 }
 
 func (r *Relay) advance(progress *event.Progress, done func(error)) {

@@ -21,23 +21,22 @@ const (
 	// maxDeliveries to one shard, and maxSettlements, are under way at once.
 	maxDeliveries  = 1024
 	maxSettlements = 2048
-	// stuckTime of failures is longer than a takeover, or than a wait for a slow clock.
-	stuckTime = 3 * time.Second
+	// deliveryBytes is about what it takes to remember a send until it is settled.
+	deliveryBytes = 96
 )
 
 // A courier delivers a shard's sends, and then settles them.
 //
 // Exactly once rests on one rule here: it never offers a receiver a send while an earlier one, of the same
 // sender, may be undelivered and is not ahead of it in the parcel. So each receiver has one
-// queue, and one parcel under way. A send that there is no room for closes its shard's route until the next scan.
-//
-// That waits for the route's queues to empty, so it passes over a receiver that keeps failing. Such a queue is
-// stuck: it keeps only its first send, takes no other, and closes the route again once that one has been delivered.
+// queue, and one parcel under way. A send that there is no room for closes its line until the next scan.
 type courier struct {
 	*Relay
-	routes []route // by the receivers' range of slots
-	queues map[string]*queue
-	bytes  int
+	routes   []route // by the receivers' range of slots
+	ownLines map[string]*line
+	queues   map[string]*queue
+	bytes    int           // of all lines, and of the sends that have yet to be settled
+	nameAt   time.Duration // see backlogs.go
 	// ready are the queues to deliver from, and paused those that will be.
 	ready  ring.Queue[*queue]
 	paused ring.Queue[*queue]
@@ -53,27 +52,20 @@ type courier struct {
 
 // A route is the courier's dealings with one shard of receivers.
 type route struct {
-	// open says that the courier has every send for it that it has not delivered.
-	open bool
-	// Otherwise it has left so many in the store, of which the oldest is from some time.
-	left         int
-	oldestMillis int64
-	// scanned says that a scan is under way, and heard are the sends that have come since it began.
-	scanned bool
-	heard   []event.Send
-
-	// Of its bytes, so many are in stuck queues.
-	bytes, stuckBytes int
-	calls             int
-	waiting           ring.Queue[*queue] // for one of those calls to end
+	line
+	calls   int
+	waiting ring.Queue[*queue] // for one of those calls to end
 }
 
 // A queue is one receiver's sends. It is in exactly one list, or has a parcel under way.
 type queue struct {
-	route   *route
-	sends   ring.Queue[datedSend]
-	retryAt time.Duration
-	movedAt time.Duration // when it began, or last delivered
+	receiver string
+	route    *route
+	line     *line
+	sends    ring.Queue[datedSend]
+	bytes    int
+	retryAt  time.Duration
+	movedAt  time.Duration // when it began, or last delivered
 	// most bounds its next parcel. That shrinks after a failure, as the sends may be too slow to run together.
 	most     int
 	stuck    bool
@@ -89,33 +81,16 @@ type datedSend struct {
 type delivery struct {
 	from        []byte
 	number      uint64
-	route       *route
-	bytes       int
 	afterMillis int64
 	dueAt       time.Duration
 }
 
 func newCourier(r *Relay) *courier {
-	return &courier{Relay: r, routes: make([]route, r.cluster.MaxShards()), queues: map[string]*queue{}, scanner: scanner{due: true}}
+	return &courier{Relay: r, routes: make([]route, r.cluster.MaxShards()), ownLines: map[string]*line{}, queues: map[string]*queue{}, scanner: scanner{due: true}}
 }
 
 func routeOf(cluster *topology.Cluster, s *event.Send) int {
 	return cluster.RangeOf(partition.Slot(s.To))
-}
-
-func (c *courier) enqueue(s event.Send) {
-	to, size := &c.routes[routeOf(c.cluster, &s)], s.Size()
-	q := c.queues[string(s.To)]
-	if q != nil && q.stuck {
-		to.leave(&s)
-		return
-	} else if q == nil {
-		q = &queue{route: to, most: parcelSends, movedAt: c.env.Now()}
-		c.queues[string(s.To)] = q
-		c.ready.Push(q)
-	}
-	q.sends.Push(datedSend{s, c.horizon})
-	c.bytes, to.bytes = c.bytes+size, to.bytes+size
 }
 
 func (c *courier) tick(now time.Duration, date clock.Date) {
@@ -132,6 +107,7 @@ func (c *courier) tick(now time.Duration, date clock.Date) {
 		}
 	}
 	c.settle(now)
+	c.nameBacklogs(now, date)
 	if c.bytes > 0 && !c.progress.Sends && !c.noting {
 		c.noting = true
 		c.advance(&event.Progress{Sends: true}, func(error) { c.noting = false })
@@ -150,7 +126,7 @@ func (c *courier) deliver(q *queue, date clock.Date) {
 	if wild := (date.Latest + maxSkew).Milliseconds(); parcel.AfterMillis > wild {
 		parcel.AfterMillis = date.Latest.Milliseconds()
 	}
-	to, began := parcel.Sends[0].To, c.env.Now()
+	began := c.env.Now()
 	q.route.calls++
 	c.call(q.callFor(&parcel), func(reply resp.Value, err error) {
 		var receipt event.Receipt
@@ -170,19 +146,17 @@ func (c *courier) deliver(q *queue, date clock.Date) {
 		}
 		if q.cause != nil {
 			q.retryAt, q.most = c.env.Now()+retryPause, (len(parcel.Sends)+3)/4
-			if c.paused.Push(q); !q.stuck && !q.route.open && c.env.Now()-q.movedAt > stuckTime {
+			if c.paused.Push(q); !q.stuck && !q.line.open && c.env.Now()-q.movedAt > stuckTime {
 				c.stick(q)
 			}
 			return
-		} else if q.stuck && receipt.Done > 0 {
-			q.route.stuckBytes -= size
-			c.closeRoute(q.route)
 		}
 		c.noteDelivered(q, &receipt)
 		if q.most = min(4*q.most, parcelSends); q.sends.Len() > 0 {
 			c.ready.Push(q)
 		} else {
-			delete(c.queues, string(to))
+			delete(c.queues, q.receiver)
+			c.rejoin(q.line)
 		}
 	})
 }
@@ -198,19 +172,6 @@ func (q *queue) callFor(parcel *event.Parcel) *call.Call {
 	return writeTo(first.To, event.Abandon, event.Encode(parcel))
 }
 
-func (c *courier) stick(q *queue) {
-	first := q.sends.Pop()
-	for q.sends.Len() > 0 {
-		s := q.sends.Pop()
-		c.bytes, q.route.bytes = c.bytes-s.Size(), q.route.bytes-s.Size()
-		q.route.leave(&s.Send)
-	}
-	q.sends.Push(first)
-	q.stuck, q.route.stuckBytes = true, q.route.stuckBytes+first.Size()
-}
-
-func (c *courier) closeRoute(to *route) { to.open, to.scanned, c.due = false, false, true }
-
 // noteDelivered has the sends settled once any restore that has that has the delivery too. The
 // receiver's lane may have entries that other nodes dated later than it did.
 func (c *courier) noteDelivered(q *queue, receipt *event.Receipt) {
@@ -218,8 +179,10 @@ func (c *courier) noteDelivered(q *queue, receipt *event.Receipt) {
 	c.counts.Delivered += uint64(receipt.Ran)
 	c.counts.Failed += uint64(receipt.Failed)
 	for range min(receipt.Done, q.sends.Len()) {
-		s := q.sends.Pop()
-		c.delivered.Push(delivery{s.From, s.Number, q.route, s.Size(), receipt.AtMillis + maxSkew.Milliseconds(), c.env.Now() + maxSkew})
+		s := c.dequeue(q)
+		c.bytes += deliveryBytes + len(s.From)
+		q.line.lately++
+		c.delivered.Push(delivery{bytes.Clone(s.From), s.Number, receipt.AtMillis + maxSkew.Milliseconds(), c.env.Now() + maxSkew})
 	}
 }
 
@@ -257,29 +220,11 @@ func (c *courier) settleSender(all []delivery) {
 		c.settling, c.trouble = c.settling-1, err
 		for _, d := range all {
 			if err == nil {
-				c.bytes, d.route.bytes = c.bytes-d.bytes, d.route.bytes-d.bytes
+				c.bytes -= deliveryBytes + len(d.from)
 				continue
 			}
 			d.dueAt = c.env.Now() + retryPause
 			c.delivered.Push(d)
 		}
 	})
-}
-
-// hear takes an event about sends, as its entry is applied.
-func (c *courier) hear(e *event.Event) {
-	var s event.Send
-	if e.Kind == event.Restored || event.Decode(bytes.Clone(e.Body), &s) != nil {
-		c.awaitRestore()
-		return
-	}
-	switch to := &c.routes[routeOf(c.cluster, &s)]; {
-	case !c.hasRoom(c.bytes, to.bytes), !to.open && !to.scanned:
-		c.closeRoute(to)
-		to.leave(&s)
-	case to.scanned:
-		c.bytes, to.bytes, to.heard = c.bytes+s.Size(), to.bytes+s.Size(), append(to.heard, s)
-	default:
-		c.enqueue(s)
-	}
 }

@@ -32,8 +32,8 @@ func TestOnlyAStepThatIsToBlameGivesWay(t *testing.T) {
 }
 
 func TestShardsThatAreDownLeaveRoomForOthersSends(t *testing.T) {
-	c := courier{Relay: &Relay{heldBytes: defaultHeldBytes}, routes: make([]route, 64)}
-	if !c.hasRoom(defaultHeldBytes, 0) || c.hasRoom(defaultHeldBytes, defaultHeldBytes/8) || c.hasRoom(2*defaultHeldBytes, 0) {
+	r, shared := room{defaultHeldBytes, 64}, new(line)
+	if !r.allows(shared, 0, defaultHeldBytes) || r.allows(shared, defaultHeldBytes/8, defaultHeldBytes) || r.allows(shared, 0, 2*defaultHeldBytes) {
 		t.Error("a route has no share of its own, or an endless one")
 	}
 }

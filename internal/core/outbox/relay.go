@@ -103,6 +103,7 @@ type knowledge struct {
 	behindSince, patience time.Duration
 	retirements           retirements
 	parting               parting
+	backlogs              backlogs
 }
 
 // New returns a relay, which needs a Reset.
@@ -152,6 +153,8 @@ func (r *Relay) take(id lane.ID, position lane.Position, events []byte) {
 			if r.noteSend(); r.courier != nil {
 				r.courier.hear(e)
 			}
+		case event.Backlogged:
+			r.backlogs.hear(e, r.env.Now())
 		case event.Fenced, event.Unfenced:
 			if r.courier != nil {
 				r.courier.fences.hear(string(e.Body), e.Kind == event.Fenced, r.env.Now())

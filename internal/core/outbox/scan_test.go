@@ -3,6 +3,7 @@ package outbox
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"runtime/debug"
 	"slices"
 	"strings"
@@ -13,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/homestead-db/homestead/internal/base/partition"
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/clock"
 	"github.com/homestead-db/homestead/internal/core/mover"
@@ -103,5 +105,48 @@ func TestAScanIsRepeatedIfOnlyItsFencesCannotBeRead(t *testing.T) {
 	c, env := courierOnFailingDisk(t, func(stack string) bool { return strings.Contains(stack, "FencedPartitions") })
 	if c.tickScanner(env.now); c.fences.known || !c.due {
 		t.Errorf("the fences are known: %t, and another scan is due: %t", c.fences.known, c.due)
+	}
+}
+
+// Each of many senders has left far more sends than a scan has room for.
+func TestScansGoRoundTheSendersAndTakeEachSendOnce(t *testing.T) {
+	const senders, each = 40, 30
+	c, env := courierOnFailingDisk(t, func(string) bool { return false })
+	c.heldBytes = 64 << 10
+	for i := range senders * each {
+		from, number := fmt.Append(nil, "sender", i%senders), uint64(1+i/senders)
+		key := append(binary.BigEndian.AppendUint64([]byte(store.OutboxPrefix), number), from...)
+		write := store.Write{Slot: partition.Slot(from), Space: store.Members, Key: key, Value: event.Encode(&event.Send{From: from, To: []byte("seller"), Number: number})}
+		if err := c.replica.Store().Apply(store.AppendPut(nil, write)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	last, taken := map[string]uint64{}, 0
+	for scans := 1; c.due; scans++ {
+		if env.now += retryPause; scans > 1000 {
+			t.Fatalf("the scans go on, with %d sends taken", taken)
+		}
+		c.tickScanner(env.now)
+		q := c.queues["seller"]
+		if q == nil {
+			continue
+		}
+		if waiting := c.Status().Waiting; waiting != 3+senders*each-taken {
+			t.Fatalf("after %d scans and %d sends, it says that %d are waiting", scans, taken, waiting)
+		}
+		for q.sends.Len() > 0 {
+			s := c.dequeue(q)
+			if taken, last[string(s.From)] = taken+1, last[string(s.From)]+1; s.Number != last[string(s.From)] {
+				t.Fatalf("%s's send %d comes in place %d", s.From, s.Number, last[string(s.From)])
+			}
+			c.delivered.Push(delivery{from: s.From, number: s.Number}) // and never settled
+		}
+		delete(c.queues, q.receiver)
+		if c.rejoin(q.line); len(last) < senders && scans > senders {
+			t.Fatalf("after %d scans, only %d senders have had a turn", scans, len(last))
+		}
+	}
+	if taken != senders*each || len(c.ownLines) > 0 {
+		t.Errorf("it took %d sends, and %d receivers have lines of their own", taken, len(c.ownLines))
 	}
 }

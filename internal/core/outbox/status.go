@@ -88,10 +88,10 @@ func (c *courier) report(d *delay, date time.Duration) (waiting int) {
 		waiting += q.sends.Len()
 		d.note(age(q.sends.Front().AtMillis), "the delivery to", q.sends.Front().To, q.cause)
 	}
-	for i := range c.routes {
-		if to := &c.routes[i]; to.left > 0 {
-			waiting += to.left
-			d.note(age(to.oldestMillis), "the outboxes of", c.shardName(), c.trouble)
+	for _, l := range c.lines() {
+		if l.left > 0 {
+			waiting += l.left
+			d.note(age(l.oldestMillis), "the outboxes of", c.shardName(), c.trouble)
 		}
 	}
 	if c.failedAt != 0 { // so some may be waiting that it has not seen

@@ -189,4 +189,5 @@ func (r *rig) parked() (tasks int) {
 
 func (r *rig) Feeds() (*event.Catalog, bool) { return new(event.Catalog), true }
 func (r *rig) FeedsLag(bool) bool            { return false }
+func (r *rig) RefusesSends([]byte) string    { return "" }
 func (r *rig) NewestFeed() event.FeedID      { return r.newestFeed }

@@ -94,6 +94,8 @@ type Env interface {
 	NewestFeed() event.FeedID
 	// FeedsLag reports whether the log has no room for more changes until the feeds have caught up a little.
 	FeedsLag(bulk bool) bool
+	// RefusesSends returns a cause if a client's call may not make the sends among its events.
+	RefusesSends(events []byte) (cause string)
 	// Fail stops the node, and does not return.
 	Fail(err error)
 }

@@ -55,7 +55,9 @@ func (r *Runner) runRelay(words [][]byte) (err error) {
 	case op == event.Install:
 		err = r.install(padded[1])
 	case op == event.Advance:
-		err = r.advance(padded[1])
+		if err = r.advance(padded[1]); len(words) > 2 && r.env.Format >= 8 {
+			r.emit(event.Backlogged, words[2])
+		}
 	case (op == event.Announce || op == event.Mention) && len(words) > 1:
 		result, err = r.announce(op, words[1], words[2:])
 	default:

@@ -117,6 +117,9 @@ func All(events []byte) iter.Seq[*Event] {
 	}
 }
 
+// Backlogged has the Receivers that are far behind with the shard's sends. It is from format 8.
+const Backlogged Kind = 88
+
 // An Op is the first word of a program in mode command.Relay. Each may be repeated without harm.
 type Op string
 
@@ -141,7 +144,7 @@ const (
 	Adopt Op = "adopt"
 	// Install takes a Catalog, and makes it a lane's.
 	Install Op = "install"
-	// Advance takes a Progress, and merges it into a shard's.
+	// Advance takes a Progress, and merges it into a shard's. Given Receivers too, it logs them as Backlogged.
 	Advance Op = "advance"
 	// ReadCatalog and ReadProgress reply with those.
 	ReadCatalog  Op = "catalog"

@@ -64,6 +64,14 @@ func (p *Parcel) Code(c *wire.Codec) {
 	wire.Slice(c, &p.Sends, math.MaxInt, (*Send).Code)
 }
 
+// Receivers are the names of some partitions.
+type Receivers [][]byte
+
+// Code implements wire.Value.
+func (r *Receivers) Code(c *wire.Codec) {
+	wire.Slice(c, (*[][]byte)(r), math.MaxInt, func(name *[]byte, c *wire.Codec) { c.Bytes(name) })
+}
+
 // A Receipt says what came of a parcel.
 type Receipt struct {
 	// Done counts the first sends, which have all had their run. This write Ran some of them, and of those some Failed.
