@@ -58,9 +58,9 @@ func (p *ProcessWindow) leave(seat Seat, now time.Duration, answer *Answer) {
 }
 
 func (p *ProcessWindow) limit(bulk bool) Limit {
-	calls, most, span := p.ledgerFor(bulk), max(int(p.Room()/seatMemoryBytes), trickle), p.trip+strainedQueueTime
+	calls, most, span := p.ledgerFor(bulk), max(int(p.Room()/seatMemoryBytes), trickle), p.trip+min(strainedQueueTime, p.flood.queueTime())
 	if bulk { // a strained node adds more than bulkQueueTime to any call
-		span -= strainedQueueTime / 5
+		span -= (span - p.trip) / 5
 	}
 	switch {
 	case p.underWay >= share(most, bulk) && (bulk || calls.seated >= trickle): // one large request shuts nobody out

@@ -85,6 +85,7 @@ func (p *plant) offer(s *source) {
 	switch j := (job{seat, p.now, s, window}); {
 	case full != None:
 		s.refused[full]++
+		window.Refuse(a, p.now)
 	case s.stuck:
 		p.ending[p.now+1700*ms] = append(p.ending[p.now+1700*ms], j)
 	case s.instant:
@@ -131,6 +132,40 @@ func TestOverloadKeepsThePlantBusyAndItsQueueShort(t *testing.T) {
 			p.run(time.Second, s)
 			s.expect(t, s.offered, trip)
 		}
+	}
+}
+
+func TestWhatAFloodLetsInIsQuick(t *testing.T) {
+	for _, capacity := range []int{5, 20, 200} {
+		p, s := newPlant(capacity, 60*ms), &source{rate: capacity * 6 / 10}
+		p.run(2*time.Second, s)
+		s.rate = 2 * capacity
+		p.run(4*time.Second, s)
+		p.run(10*time.Second, s)
+		if s.expect(t, 9900*capacity, p.trip+2*floodDelay); !p.shards[0].Flooded() {
+			t.Error("calls may still wait for a seat")
+		}
+		s.rate = capacity * 95 / 100
+		p.run(time.Second, s)
+		p.run(time.Second, s)
+		if s.expect(t, s.offered, p.trip); p.shards[0].Flooded() {
+			t.Error("the flood outlasts its load")
+		}
+	}
+}
+
+// Machines that add more than floodDelay to every answer must not be left idle, in a flood or after it.
+func TestAShortQueueCostsLittleThroughput(t *testing.T) {
+	for _, c := range []struct{ rate, least int }{{21, 20}, {25, 17}, {60, 13}} {
+		p, s := newPlant(20, 60*ms), &source{rate: c.rate}
+		p.lag = 120 * ms
+		p.run(4*time.Second, s)
+		p.run(30*time.Second, s)
+		s.expect(t, 29_500*c.least, time.Second)
+		s.rate = 19
+		p.run(2*time.Second, s)
+		p.run(time.Second, s)
+		s.expect(t, s.offered, time.Second)
 	}
 }
 

@@ -27,6 +27,8 @@ const (
 	sheddingTime = 500 * time.Millisecond
 	graceTime    = 100 * time.Millisecond
 	staleTime    = 300 * time.Millisecond
+	// In a flood, nothing waits for room, and floodStaleTime takes that place. So writes give way whenever clients lag.
+	floodStaleTime = 20 * time.Millisecond
 	// These are the most overtime, for a connection that only reads and for any other.
 	readersOvertime, writersOvertime = 10 * time.Millisecond, 4 * time.Millisecond
 	// Input that arrived within runTime is run together, and dated by the oldest.
@@ -66,6 +68,9 @@ type Backlog struct {
 	ragged int
 	// Waits says that its library sends one pipeline at a time, and so never live traffic.
 	Waits bool
+
+	// Flooded says that the window of its last call was.
+	Flooded bool
 
 	shedUntil     time.Duration
 	shedColdUntil time.Duration // for reads that need the disk
@@ -199,9 +204,16 @@ func (b *Backlog) Shed(now time.Duration) { b.shedUntil = now + sheddingTime }
 // Shedding reports whether that lasts.
 func (b *Backlog) Shedding(now time.Duration) bool { return now < b.shedUntil }
 
+// Live reports that the running requests are of no batch: load is being shed, or the client has long gone on sending.
+func (b *Backlog) Live(now time.Duration) bool {
+	last := b.arrivals.Back()
+	return b.Shedding(now) || last != nil && last.at-b.Arrived > FloodTime
+}
+
 // Stale reports whether the running requests are to be refused without a look, unless they only read memory.
 func (b *Backlog) Stale(now time.Duration) bool {
-	return b.Shedding(now) && !b.Stream && now-b.Arrived > staleTime
+	waited := now - b.Arrived
+	return b.Shedding(now) && !b.Stream && (waited > staleTime || b.Flooded && waited > floodStaleTime)
 }
 
 // ShedCold is Shed for only the reads that need the disk.
@@ -209,7 +221,7 @@ func (b *Backlog) ShedCold(now time.Duration) { b.shedColdUntil = now + shedding
 
 // MayWait reports whether the running requests may still wait for room in a window.
 func (b *Backlog) MayWait(cold bool, now time.Duration) bool {
-	return (!b.Shedding(now) || now < b.GraceEnd()) && (!cold || now >= b.shedColdUntil)
+	return (!b.Shedding(now) || now < b.GraceEnd() && !b.Flooded) && (!cold || now >= b.shedColdUntil)
 }
 
 // GraceEnd returns until when they may while load is shed.

@@ -145,3 +145,27 @@ func TestOnlyLiveTrafficThatLagsGetsLongerTurns(t *testing.T) {
 		t.Errorf("a reader gets %v, and a writer %v", reader, writer)
 	}
 }
+
+func TestAFloodLeavesNothingToWait(t *testing.T) {
+	const arrived = time.Hour
+	for _, flooded := range []bool{false, true} {
+		b := Backlog{Arrived: arrived, Flooded: flooded}
+		if now := arrived + 2*floodStaleTime; b.Stale(now) || !b.MayWait(false, now) {
+			t.Errorf("flooded is %v, and a connection that keeps up is refused", flooded)
+		}
+		b.Shed(arrived)
+		if b.MayWait(false, arrived) == flooded || b.Stale(arrived+2*floodStaleTime) != flooded {
+			t.Errorf("flooded is %v, and so is whether one that sheds may wait", flooded)
+		}
+	}
+}
+
+func TestAClientThatGoesOnSendingSentNoBatch(t *testing.T) {
+	b := Backlog{Arrived: time.Hour}
+	if b.Add([]byte("GET"), b.Arrived+FloodTime); b.Live(b.Arrived + time.Second) {
+		t.Error("a batch is taken for live traffic")
+	}
+	if b.Add([]byte(" k"), b.Arrived+StallTime); !b.Live(b.Arrived + time.Second) {
+		t.Error("live traffic is taken for a batch")
+	}
+}

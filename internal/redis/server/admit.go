@@ -9,6 +9,7 @@ import (
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/redis/admission"
 	"github.com/homestead-db/homestead/internal/redis/inbound"
+	"github.com/homestead-db/homestead/internal/redis/library"
 	"github.com/homestead-db/homestead/internal/sys/fiber"
 )
 
@@ -57,14 +58,19 @@ func (w *waiter) Wake() {
 // that is shedding load waits for one only briefly, or to finish a request that has begun.
 func (c *conn) enter(window *admission.Window, k *call.Call, bytes int, begun bool) (seat admission.Seat, full admission.Limit) {
 	b, applicant := &c.input, admission.Applicant{Slot: k.Slot, Bytes: bytes, Bulk: c.yieldsSeats()}
+	b.Flooded = window.Flooded()
+	atOnce := b.Flooded && !applicant.Bulk && !c.has(library.Waits)
 	if full = admission.Backlog; c.resend() {
 		seat, full = window.Enter(applicant, c.now)
 	}
 	mayWait := func() bool {
-		return (begun || b.MayWait(k.Cold, c.now)) && c.expired() == nil
+		return (begun || !atOnce && b.MayWait(k.Cold, c.now)) && c.expired() == nil
 	}
 	if full != admission.None && mayWait() {
 		seat, full = c.awaitSeat(window, applicant, full, mayWait)
+	}
+	if full != admission.None {
+		window.Refuse(applicant, c.now)
 	}
 	if full == admission.ShardQueue && k.Cold { // a slow disk is no reason to refuse other requests
 		b.ShedCold(c.now)
@@ -85,6 +91,15 @@ func (c *conn) enter(window *admission.Window, k *call.Call, bytes int, begun bo
 	}
 	k.Waited = max(k.Waited, min(waited, longest)) // an expensive read may have run for longer
 	return seat, full
+}
+
+// refuseStale refuses the workspace's call without looking for a seat.
+func (c *conn) refuseStale(s shape) {
+	k := &c.work.call
+	window := c.server.windowFor(k, k.Program.Size())
+	window.Refuse(admission.Applicant{Slot: k.Slot}, c.now)
+	c.input.Flooded = window.Flooded()
+	c.refuse(s, admission.Backlog.Cause())
 }
 
 // awaitSeat waits for roomTimeout of a call's time, which in a bulk load that waits begins only with the reply before.

@@ -35,6 +35,9 @@ func (c *conn) expired() []byte {
 	case c.input.Overflowed:
 		return admission.CauseTooLarge
 	case c.now-c.input.Arrived >= c.server.limits.roomTimeout && !c.has(library.Waits):
+		if c.input.Live(c.now) {
+			return admission.Backlog.Cause()
+		}
 		return admission.CauseTooLate
 	case c.crowded && !c.hasRoom():
 		return admission.CauseUnread

@@ -1,0 +1,40 @@
+# Short queues in a flood
+
+## The problem
+
+Under overload, throughput held but every answer was slow. At 1.5 times capacity the median read took 670 ms, and tripled writes alone took it from 10 ms to 178. A write could wait 100 ms for a seat and 300 more in its window's queue. That queue kept the processors full, so reads waited too. The commonest refusal said `batch too long`, of requests that were in no batch.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A queue of 60 ms at all times | In a trial on a quiet host it confirmed 162,000 writes a second against 142,000. But a window shrinks to a trickle once every answer takes longer than its queue, and on 48 machines answers took 30 to 70 ms beyond their trip with no queue at all. |
+| Shorten it by the share that is refused | A short queue that costs throughput raises that share, so it would hold itself in place after a fault. Not built. |
+| Shorten it to a multiple of the delay in calm times | A stand-in is slower than it was, for good reason. The same trap. Not built. |
+| **Shorten it only while the offered rate is above the best that was answered, and while answers keep their pace** | Load that a long queue could carry never meets a short one. |
+
+The first version cut the queue by a quarter in each round, until throughput fell. In the model of a queue and a delay it failed twice. With 120 ms of slow disks it overshot the cliff again and again, and served 72% of capacity. And with one answer in eight given on the spot, it served 69% while no queue was left to shorten. It now steers by the answers' measured delay, and remembers a delay that cost too much.
+
+Counting every call that entered as offered was wrong too: calls that were stuck behind a fault passed for a flood. Only refusals count beside answers.
+
+## In the model
+
+At twice capacity, with a round trip of 60 ms:
+
+| | Served, of capacity | The longest wait |
+|---|--:|--:|
+| Before, by its test's bounds | 98% | Up to 790 ms |
+| After, from 4 s into the flood | 99% | Under 100 ms |
+| After, with 120 ms added to every answer, at three times capacity | At least 65% | |
+
+Within 2 s of the flood's end, 95% of capacity is served with no refusal.
+
+## On real processes
+
+Not yet measured.
+
+## What is left
+
+- A flood takes about 2 s to be recognized, and those seconds are as slow as before.
+- A read from memory costs 1.7 µs, and its refusal 2, as that goes through the whole of a request's dispatch. So reads alone that exceed the processors still queue for a second. Shedding them needs a refusal that costs only the parsing.
+- Clients that do not pipeline, and wait for a seat with one request each, are never refused. So they show no excess, and queue in their own pools.
