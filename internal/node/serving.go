@@ -6,13 +6,13 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/singleflight"
 
 	"github.com/homestead-db/homestead/internal/base/membership"
 	"github.com/homestead-db/homestead/internal/base/partition"
+	"github.com/homestead-db/homestead/internal/base/timing"
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/core/lane"
@@ -33,11 +33,13 @@ const (
 	sampledShards = 16
 	// returnTime is how long a region that is back waits for its last shards, once most have caught up.
 	returnTime = time.Minute
+	// turnsTime is the span over which its processes then begin to serve, so that users come back a few at a time.
+	turnsTime = 6 * time.Second
 )
 
 // probeShards adds to a status each of some shards that does not answer a read of a region's user, and counts them.
 // It also returns those for which another region answered.
-func (n *node) probeShards(s *status.Node, home topology.Region, shards []topology.Shard) (failed int, abroad []topology.Shard) {
+func (n *node) probeShards(s *status.Node, kind call.Kind, home topology.Region, shards []topology.Shard) (failed int, abroad []topology.Shard) {
 	ended, causes := make(chan *call.Call, len(shards)), map[topology.Shard]string{}
 	cluster, keys := n.config.Cluster, probeKeys(n.config.Cluster, home)
 	for _, shard := range shards {
@@ -48,7 +50,7 @@ func (n *node) probeShards(s *status.Node, home topology.Region, shards []topolo
 		}
 		backend{n}.Submit(&call.Call{
 			Request: call.Request{
-				Kind: call.BoundedRead, Stream: call.Stream(rand.Uint64()), Slot: slot, Target: shard.Target(), Partition: keys[shard], NoMove: home != n.self.Region,
+				Kind: kind, Stream: call.Stream(rand.Uint64()), Slot: slot, Target: shard.Target(), Partition: keys[shard], NoMove: home != n.self.Region,
 				Program: command.Program{Commands: [][][]byte{{[]byte("EXISTS"), keys[shard]}}},
 			},
 			Uncounted: true, Done: func(c *call.Call) { ended <- c },
@@ -84,7 +86,7 @@ func (n *node) probe() status.Probe {
 		if !n.host.Directory().Membership().Present().Has(home) {
 			continue
 		}
-		probing.Go(func() { failed[home], _ = n.probeShards(new(status.Node), home, cluster.Map().Shards()) })
+		probing.Go(func() { failed[home], _ = n.probeShards(new(status.Node), call.BoundedRead, home, cluster.Map().Shards()) })
 	}
 	probing.Wait()
 	p := status.Probe{Region: cluster.Regions[n.self.Region], Answered: map[string]int{}}
@@ -141,17 +143,31 @@ func (n *node) judgeServing() (locally, atAll []status.Wait) {
 	}
 	var s status.Node
 	shards := spreadShards(n.config.Cluster, sampledShards)
-	failed, abroad := n.probeShards(&s, n.self.Region, shards)
+	var away []topology.Shard // whose lanes are
+	var probing sync.WaitGroup
+	if n.absence.awaitsLanes(n.Now()) {
+		probing.Go(func() { _, away = n.probeShards(new(status.Node), call.StrongRead, n.self.Region, shards) })
+	}
+	failed, abroad := n.probeShards(&s, call.BoundedRead, n.self.Region, shards)
+	probing.Wait()
 	// Every process is behind a restore's fence, and that restore has to reach one.
 	fenced := slices.ContainsFunc(s.Waiting, func(w status.Wait) bool { return strings.Contains(w.For, command.ClusterFenced) })
 	if 2*failed > len(shards) && !fenced {
 		atAll = slices.Clone(s.Waiting)
 	}
-	if n.absence.lasts(len(shards), failed, len(abroad), n.Now()) {
+	found := finding{shards: len(shards), failed: failed, abroad: len(abroad), lanesAway: len(away)}
+	if n.absence.lasts(found, timing.Spread(int(n.self.ID), turnsTime), n.Now()) {
 		for _, shard := range abroad {
 			s.Await(shard, "this region's own cell, as another region answers for it")
 		}
-		locally = s.Waiting
+		for _, shard := range away {
+			if !slices.Contains(abroad, shard) {
+				s.Await(shard, "this region's lane, which another region has yet to give back")
+			}
+		}
+		if locally = s.Waiting; len(locally) == 0 {
+			locally = []status.Wait{{For: "its turn to take the region's users back"}}
+		}
 	}
 	return locally, atAll
 }
@@ -165,18 +181,41 @@ func (b backend) Serving() (locally, anywhere bool) {
 	return shared.([2]bool)[0], shared.([2]bool)[1]
 }
 
-// An absence begins when a region cannot read most of its shards for itself. They catch up one by
-// one, so it lasts until none is read abroad, or for returnTime more.
+// An absence begins when a region cannot read most of its shards for itself. They catch up one by one, so it lasts
+// until none is read abroad and all lanes are back, or for returnTime more. If another region stood in, each
+// process then waits for its turn: caches are cold, and all callers need new connections.
 type absence struct {
-	until  atomic.Int64
 	probes singleflight.Group
+
+	mu      sync.Mutex
+	until   time.Duration
+	stoodIn bool
+	turnAt  time.Duration
 }
 
-func (a *absence) lasts(shards, failed, abroad int, now time.Duration) bool {
-	if 2*(failed+abroad) > shards {
-		a.until.Store(int64(now + returnTime))
-	} else if abroad == 0 {
-		a.until.Store(0)
+// A finding counts what came of probing some shards.
+type finding struct{ shards, failed, abroad, lanesAway int }
+
+func (a *absence) awaitsLanes(now time.Duration) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return now < a.until
+}
+
+func (a *absence) lasts(f finding, turn, now time.Duration) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	elsewhere := f.abroad+f.lanesAway > 0
+	switch {
+	case 2*(f.failed+f.abroad) > f.shards:
+		a.until, a.stoodIn = now+returnTime, elsewhere || a.stoodIn && now < a.until
+	case now >= a.until:
+	case elsewhere:
+		a.stoodIn = true
+	case a.stoodIn:
+		a.until, a.turnAt = 0, now+turn
+	default:
+		a.until = 0
 	}
-	return int64(now) < a.until.Load()
+	return now < max(a.until, a.turnAt)
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/homestead-db/homestead/internal/base/membership"
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/base/wire"
+	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/node/status"
 )
 
@@ -25,7 +26,7 @@ func (n *node) status() status.Node {
 	}
 	var probed status.Node
 	if cluster := n.config.Cluster; n.config.IsGateway() {
-		n.probeShards(&probed, n.self.Region, cluster.Map().Shards())
+		n.probeShards(&probed, call.BoundedRead, n.self.Region, cluster.Map().Shards())
 	}
 	if n.reportFounding(&s) {
 		s.Waiting = append(s.Waiting, probed.Waiting...)

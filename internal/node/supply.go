@@ -12,6 +12,9 @@ import (
 	"github.com/homestead-db/homestead/internal/sys/contention"
 )
 
+// A machine has processors to spare while less than spareMachine of it is taken.
+const spareMachine = 0.8
+
 // supply is the latest measure of the processor time that the process gets.
 type supply struct{ latest atomic.Pointer[health.Supply] }
 
@@ -29,7 +32,7 @@ func (n *node) watchSupply(ctx context.Context) {
 	last, at := contention.Read(fs, os.Getpid()), time.Now()
 	var stalls stallGauge
 	go stalls.watch(ctx)
-	used := processorTime()
+	used, commands := processorTime(), uint64(0)
 	for ticks := time.Tick(time.Second); ; {
 		select {
 		case <-ctx.Done():
@@ -37,12 +40,13 @@ func (n *node) watchSupply(ctx context.Context) {
 		case <-ticks:
 		}
 		reading, now := contention.Read(fs, os.Getpid()), time.Now()
-		usedBefore := used
-		used = processorTime()
+		usedBefore, commandsBefore, taken := used, commands, reading.TakenSince(last)
+		used, commands = processorTime(), n.server.Stats().Commands
 		n.latest.Store(&health.Supply{
-			Withheld: reading.WithheldSince(last), Taken: reading.TakenSince(last),
-			Stalled: stalls.take(now.Sub(at), used-usedBefore),
-			Busiest: float64(n.reactors.busiest.Swap(0)) / float64(now.Sub(at)),
+			Withheld: reading.WithheldSince(last), Taken: taken,
+			Unattended: commands-commandsBefore < health.FewCalls && taken < spareMachine,
+			Stalled:    stalls.take(now.Sub(at), used-usedBefore),
+			Busiest:    float64(n.reactors.busiest.Swap(0)) / float64(now.Sub(at)),
 		})
 		last, at = reading, now
 	}

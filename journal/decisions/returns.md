@@ -98,3 +98,30 @@ One run each, at 200,000 a second on six shared cores, after 15 s away:
 
 - **Calls that go round a returning cell are expensive.** The read p99 is over 200 ms until it has caught up, for callers who do not wait for `/servingz`.
 - **A lane could go back in a third of the time.** If the stand-in and the returning cell have both promised nothing since the stand-in's epoch, no other takeover can have a quorum, and the two could do without a third region. It needs the model first, above all for two lost disks.
+
+## After v0.8.0: callers come back last, and a few at a time
+
+With a region away at 45% of capacity, the read p99 passed a second when `/servingz` called its users back. Waiting for the lanes alone, or using one reactor, had not helped. So the returning nodes' counters were read each second, with 150,000 operations a second and one core for each region, on a crowded host:
+
+| In the worst second of the callers' return | v0.8.0 | Now |
+|---|--:|--:|
+| New connections | 2,058 | 143 |
+| Writes forwarded to another region | 2,941 | 179 |
+| Reads that could not be answered on the spot; their median wait, ms | 4,401; 53 | 1,157; under 1 |
+| The region's processor time, of its one core | 1.02 | 0.71 |
+| The cluster's read p99, ms | 422, and 1,424 in another run | 10 |
+
+Every session came back in the same second, with a token from the stand-in. A request with such a token may have to wait for its entries, so callers keep it out of their pipelines, and opened a connection for each. Most lanes were still with the stand-in too, so their writes took a second trip. Together that filled the core. The folders were in memory, so a cold cache cost little here, and may add to it elsewhere. Two things changed together, and were not run apart:
+
+- `/servingz` also waits for the lanes, which it finds by a strong read. To keep that short, lanes go back between 3 and 4.5 s after catching up, not between 3 and 9. A lane's 300 ms spoil a second's p99 however they are spread, so fewer such seconds are better. They now mostly go before the leads, which had restarted their wait: an idle region that was paused is whole after 5 s, not 17.
+- Its processes then pass in turn over 6 s, and the generator's balancer sends callers in proportion, as real ones do. A balancer that moves a whole region at once gets only the first change.
+
+The price is that the stand-in has the region's users for about 7 s longer. They were back 17 s after the start, against 11 to 16.
+
+## Catching up with nobody to protect
+
+On 48 machines a region needed 52 s to catch up after 30 away, beside 2.3 idle cores a node. That is what three entries for every two and the least pace allow. Stalls alone do not explain it: they add about 0.1 ms to the mean wait. Applying large batches does, and the pace halved at 2 ms for the sake of callers that the region did not have.
+
+A node that has under 500 calls a second, on a machine that is under 80% taken, now slows only at 8 ms. In the simulation, a node whose turns take 15 ms catches up in 2.0 s, against 3.4 with callers and 1.6 when idle. It has not been run on those machines.
+
+Copying a shard where that is less work than its missed entries has not been built.

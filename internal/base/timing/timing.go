@@ -46,11 +46,17 @@ const (
 	Steady = 3 * LaneLease
 )
 
-// InTurn returns how long a shard's member or cell keeps up before it is given back what it had.
-// That holds the shard's calls up for a moment, so the shards of a node or a region take turns.
-func InTurn(shard int) time.Duration {
-	const golden, unit = 40503, 1 << 16 // spreads any run of numbers evenly
-	return Steady + 2*Steady*time.Duration(shard*golden%unit)/unit
+// InTurn returns how long a shard's member keeps up before it is given back its lead.
+// That holds the shard's calls up for a moment, so the shards of a node take turns.
+func InTurn(shard int) time.Duration { return Steady + Spread(shard, 2*Steady) }
+
+// LaneInTurn is the same for a cell and its lane. The turns are closer, as the region's users wait for the last.
+func LaneInTurn(shard int) time.Duration { return Steady + Spread(shard, Steady/2) }
+
+// Spread returns a part of a span for each number. Any run of numbers divides the span about evenly.
+func Spread(number int, span time.Duration) time.Duration {
+	const golden, unit = 40503, 1 << 16
+	return span * time.Duration(number*golden%unit) / unit
 }
 
 // Shorten returns a span on another machine's clock as one that is no longer on

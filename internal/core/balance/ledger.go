@@ -33,6 +33,9 @@ type Ledger struct {
 // Flights counts the leads that have left the node because it was starved.
 func (l *Ledger) Flights() int64 { return l.flights.Load() }
 
+// Rate returns the calls a second of all the node's leads, as local reads.
+func (l *Ledger) Rate() int64 { return l.rate.Load() }
+
 // An Account is one replica's part of a Ledger.
 type Account struct {
 	ledger         *Ledger

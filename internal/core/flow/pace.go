@@ -8,7 +8,8 @@ import (
 const (
 	paceRound = 100 * time.Millisecond
 	// paceWait is how long an event may wait for the node's processor, on average, before fetches slow down.
-	paceWait = 2 * time.Millisecond
+	// One that has no callers to keep waiting only takes care of its leases, up to unattendedWait.
+	paceWait, unattendedWait = 2 * time.Millisecond, 8 * time.Millisecond
 	// These are bytes in a round.
 	leastPace, initialPace = 32 << 10, 128 << 10
 )
@@ -21,8 +22,9 @@ type Pace struct {
 	roundEnd, usedAt time.Duration
 }
 
-// Tick begins a round, if one is due. It is told how long events have lately waited for the processor.
-func (p *Pace) Tick(wait, now time.Duration) {
+// Tick begins a round, if one is due. It is told how long events have lately waited for the processor, and
+// whether the node is unattended: it has no callers, and its machine has processors to spare.
+func (p *Pace) Tick(wait time.Duration, unattended bool, now time.Duration) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	switch {
@@ -30,9 +32,12 @@ func (p *Pace) Tick(wait, now time.Duration) {
 		return
 	case now-p.usedAt > basePeriod:
 		p.bytes = initialPace
-	case wait > paceWait:
+	case wait > unattendedWait, wait > paceWait && !unattended:
 		p.bytes /= 2
-	case p.left < minBytes:
+	case p.left >= minBytes:
+	case wait > paceWait: // gently, as the machine's load is known only a second later
+		p.bytes += p.bytes / 12
+	default:
 		p.bytes += p.bytes / 4
 	}
 	p.bytes = max(p.bytes, leastPace)

@@ -15,6 +15,9 @@ const (
 	lightDemand = 0.3
 )
 
+// FewCalls in a second are no more than health checks and monitoring make.
+const FewCalls = 500
+
 // Supply describes the processor time of a process in the last second. The figures are shares, from 0 to 1.
 type Supply struct {
 	// Withheld is the part of what it asked for that went to other processes or machines.
@@ -27,6 +30,8 @@ type Supply struct {
 	Busiest float64
 	// Strained says that its turns are late one after another.
 	Strained bool
+	// Unattended says that it has had under FewCalls from clients, and that its machine has processors to spare.
+	Unattended bool
 	// Flights counts the leads that have ever left it because it was starved.
 	Flights int64
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/flow"
+	"github.com/homestead-db/homestead/internal/core/health"
 	"github.com/homestead-db/homestead/internal/transport"
 )
 
@@ -12,7 +13,7 @@ import (
 func (h *Host) tickTurns(now time.Duration) {
 	coordinator, ok := h.regionCoordinator()
 	h.coordinatorID.Store(uint64(coordinator))
-	h.links.Pace.Tick(h.vitals.longestWait(), now)
+	h.links.Pace.Tick(h.vitals.longestWait(), h.env.Supply().Unattended && h.leads.Rate() < health.FewCalls, now)
 	m := h.links.Tick(now)
 	if m == nil {
 		return

@@ -49,6 +49,9 @@ func (e *Replicator) pull(t *track, now time.Duration) {
 		timeout = (3*from.rtt + fetchTimeout) << in.overdue // the window lets a queue build up
 	}
 	shareBytes := e.env.Link(from.region).Fetch(&in.claims[from.region], timeout, now)
+	if shareBytes > 0 && e.env.Link(from.region).Fetches.Spare(now) {
+		shareBytes = max(shareBytes, e.outrunning(t, now))
+	}
 	request := &Fetch{Lane: t.id, Prev: prev, MaxBytes: shareBytes}
 	if pressed {
 		request.MaxBytes = max(shareBytes, e.batchBytes)
@@ -64,7 +67,7 @@ func (e *Replicator) pull(t *track, now time.Duration) {
 		}
 		return
 	}
-	request.Nonce = e.env.Random() | 1
+	request.Nonce, in.asked = e.env.Random()|1, asking{e.HeardOf()[t.id], now}
 	in.fetch = &fetch{nonce: request.Nonce, from: from, sentAt: now, deadline: now + timeout, maxBytes: max(request.MaxBytes, shareBytes), adopt: adopt, prev: prev}
 	if adopt != nil {
 		request.Adopt = adopt.last
@@ -242,7 +245,7 @@ func (e *Replicator) FinalIn(region topology.Region) (final Vector) {
 
 func (e *Replicator) onFetch(t *track, p *peer, m *Fetch) {
 	next := m.Prev + 1
-	m.MaxBytes = min(m.MaxBytes, flow.FetchBatches*e.batchBytes)
+	m.MaxBytes = min(m.MaxBytes, max(flow.FetchBatches*e.batchBytes, flow.MostFetchBytes))
 	if m.MaxBytes == 0 && !p.readingBack[t.id] || next > t.log.last || next < t.log.first() || t.log.cached(next) != nil {
 		e.answerFetch(t, p, m, nil)
 	} else if !p.readingBack[t.id] {

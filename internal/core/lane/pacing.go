@@ -1,6 +1,10 @@
 package lane
 
-import "time"
+import (
+	"time"
+
+	"github.com/homestead-db/homestead/internal/core/flow"
+)
 
 // While a stand-in serves a cell's callers, its lanes are fetched only as fast as its node's processors allow.
 // However busy those are, each gets three entries for every two that are written, and so catches up.
@@ -28,6 +32,21 @@ func (e *Replicator) paced(t *track, from *peer, shareBytes int, now time.Durati
 	allowed := min(a.bytes, shareBytes)
 	a.bytes = min(a.bytes-allowed, shareBytes)
 	return allowed + e.env.Link(from.region).Pace.Take(shareBytes-allowed, now)
+}
+
+// An asking is when a lane's last fetch was sent, and where the lane then ended in any region.
+type asking struct {
+	end Position
+	at  time.Duration
+}
+
+// outrunning returns the size of fetch with which a lane gains on its writes: twice what has come since the last.
+func (e *Replicator) outrunning(t *track, now time.Duration) (bytes int) {
+	in, end := &t.intake, e.HeardOf()[t.id]
+	if now-in.asked.at > maxTransit {
+		return 0
+	}
+	return min(2*int(end-min(in.asked.end, end))*in.allowance.entryBytes, flow.MostFetchBytes)
 }
 
 // spareStandIn returns another source for a lane that has far to go, if there is one whose link has room. The

@@ -117,7 +117,7 @@ func (e *Replicator) tickTakeover(t *track, now time.Duration) {
 		return
 	}
 	if now < t.grant.until {
-		if e.steady(now) && now-e.steadySince >= timing.InTurn(int(e.env.Shard())) && !t.grant.assumed && e.betterHome(t, e.self, now) {
+		if e.steady(now) && now-e.steadySince >= timing.LaneInTurn(int(e.env.Shard())) && !t.grant.assumed && e.betterHome(t, e.self, now) {
 			e.startTakeover(t, true, now)
 		}
 		return

@@ -291,7 +291,7 @@ func (c *cluster) Ready(ctx context.Context, region int) (ready, known bool) {
 }
 
 // Serving asks a release without /servingz whether it is ready.
-func (c *cluster) Serving(ctx context.Context, region int) (serving, known bool) {
+func (c *cluster) Serving(ctx context.Context, region int) (share float64, known bool) {
 	ctx, cancel := context.WithTimeout(ctx, healthTimeout)
 	defer cancel()
 	var (
@@ -307,7 +307,7 @@ func (c *cluster) Serving(ctx context.Context, region int) (serving, known bool)
 		})
 	}
 	asking.Wait()
-	return 2*int(passing.Load()) > len(nodes), nodes[0].HTTP != ""
+	return float64(passing.Load()) / float64(len(nodes)), nodes[0].HTTP != ""
 }
 
 func metricsOf(ctx context.Context, node dev.ManifestNode) map[string]float64 {

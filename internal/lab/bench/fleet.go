@@ -16,8 +16,10 @@ const (
 	// fleetConnections bounds the pools that all generators of a run have to one server.
 	fleetConnections = 4000
 
-	// The balancer checks every healthInterval, and wants healthyChecks passes in a row.
-	healthInterval, healthyChecks = time.Second, 2
+	// The balancer checks every healthInterval, and wants two passes in a row.
+	healthInterval = time.Second
+	// It sends a region callers in proportion to its healthy nodes, and all of them once wholeShare of those are.
+	wholeShare = 2.0 / 3
 )
 
 // poolSize returns the most connections that one of the workers may pool for one server.
@@ -31,8 +33,8 @@ func (o *Options) poolSize(workers, pools int) int {
 
 // balancedServers are Servers that have a health check for load balancers.
 type balancedServers interface {
-	// Serving reports whether most of a region's nodes pass it, if that can be known.
-	Serving(ctx context.Context, region int) (serving, known bool)
+	// Serving returns the share of a region's nodes that pass it, if that can be known.
+	Serving(ctx context.Context, region int) (share float64, known bool)
 }
 
 // balancer returns the servers' health check, if callers go by one.
@@ -43,19 +45,18 @@ func (o *Options) balancer() balancedServers {
 	return nil
 }
 
-// awaitServing sends a region's callers back after an outage, once a balancer would, and
-// returns how long after the outage's end that was. Without a health check, they go by o.over.
+// awaitServing sends a region's callers back after an outage, as a balancer would, and
+// returns how long after the outage's end the last went. Without a health check, they go by o.over.
 func (r *run) awaitServing(ctx context.Context, o *outage) *float64 {
-	for passes := 0; r.elapsed() < o.until+results.RebuildLimit; {
+	for before := 0.0; r.elapsed() < o.until+results.RebuildLimit; {
 		serving, known := r.balancer().Serving(ctx, o.target.Region)
 		if !known {
 			o.balanced.Store(false)
 			break
 		}
-		if passes++; !serving {
-			passes = 0
-		}
-		if passes == healthyChecks {
+		healthy := min(serving, before)
+		before = serving
+		if o.backPercent.Store(uint32(100 * healthy / wholeShare)); healthy >= wholeShare {
 			now := r.elapsed()
 			o.backAt.Store(int64(now))
 			r.say("%5.0f s callers return to %s", now.Seconds(), o.Target)

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/lab/bench/driver"
 	"github.com/homestead-db/homestead/internal/lab/bench/results"
 	"github.com/homestead-db/homestead/internal/lab/dev"
@@ -35,11 +36,11 @@ func TestAllGeneratorsTogetherBoundTheirConnections(t *testing.T) {
 // scriptedHealth gives its answers in turn.
 type scriptedHealth struct {
 	Servers
-	answers []bool
+	answers []float64
 	asked   func()
 }
 
-func (s *scriptedHealth) Serving(context.Context, int) (serving, known bool) {
+func (s *scriptedHealth) Serving(context.Context, int) (serving float64, known bool) {
 	s.asked()
 	serving, s.answers = s.answers[0], s.answers[1:]
 	return serving, true
@@ -50,10 +51,18 @@ func TestCallersReturnAfterTwoPassesInARow(t *testing.T) {
 	w := workload.Reference()
 	w.Faults = []workload.Fault{{Do: workload.KillRegion, Target: "eu-north", ForSeconds: 1}}
 	r := &run{Options: &Options{Progress: io.Discard}, timeline: newTimeline(w), origin: driver.Now() - time.Second}
-	health := &scriptedHealth{answers: []bool{true, false, true, true, true}, asked: func() {
-		if region := r.timeline.refuge(3, r.elapsed()); region != 2 {
-			t.Errorf("the callers are in region %d while the balancer is still checking", region)
+	wantBack := []int{0, 0, 0, 0, 50}
+	health := &scriptedHealth{answers: []float64{1, 0, 1.0 / 3, 1, 1, 1}, asked: func() {
+		back := 0
+		for slot := range topology.Slot(100) {
+			if r.timeline.refugeOf(&user{slot: slot}, 3, r.elapsed()) != 2 {
+				back++
+			}
 		}
+		if back != wantBack[0] {
+			t.Errorf("%d%% of the callers are back while the balancer is still checking, not %d%%", back, wantBack[0])
+		}
+		wantBack = wantBack[1:]
 	}}
 	r.Servers = health
 	r.timeline.outages[0].balanced.Store(true)
@@ -65,16 +74,16 @@ func TestCallersReturnAfterTwoPassesInARow(t *testing.T) {
 	}
 }
 
-func TestARegionServesIfMostOfItsNodesDo(t *testing.T) {
+func TestARegionServesAsFarAsItsNodesDo(t *testing.T) {
 	for _, test := range []struct {
 		passing []string // the check that each node passes
 		others  string   // the answer to any other
-		want    bool
+		want    float64
 	}{
-		{[]string{"/servingz", "/servingz", ""}, "not yet", true},
-		{[]string{"/servingz", "", ""}, "not yet", false},
-		{[]string{"/readyz", "/readyz", "/readyz"}, "not yet", false},
-		{[]string{"/readyz", "/readyz", "/readyz"}, "404 page not found", true},
+		{[]string{"/servingz", "/servingz", ""}, "not yet", 2.0 / 3},
+		{[]string{"/servingz", "", ""}, "not yet", 1.0 / 3},
+		{[]string{"/readyz", "/readyz", "/readyz"}, "not yet", 0},
+		{[]string{"/readyz", "/readyz", "/readyz"}, "404 page not found", 1},
 	} {
 		c := &cluster{manifest: &dev.Manifest{}, regions: []string{"eu"}}
 		for _, path := range test.passing {

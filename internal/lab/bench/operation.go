@@ -117,7 +117,7 @@ func (op *operation) bytes() int { return operationBytes + len(op.Payload) }
 func (w *worker) send(op *operation) {
 	region := op.from
 	if op.purpose == forVisit || op.purpose == forProbe {
-		region = w.timeline.refuge(op.from, w.now-w.origin)
+		region = w.timeline.refugeOf(&op.account.user, op.from, w.now-w.origin)
 	}
 	if op.attempts++; op.attempts == 1 && op.Kind != driver.ReadOrders {
 		op.late = w.now - op.scheduled

@@ -29,10 +29,11 @@ type outage struct {
 	from, until time.Duration
 	// overAt is until, except that a wiped region stays out while it is rebuilt.
 	overAt atomic.Int64
-	// If balanced, the region's callers return at backAt instead. That changes no limit.
-	balanced atomic.Bool
-	backAt   atomic.Int64
-	undone   chan struct{}
+	// If balanced, the region's callers return at backAt instead, and backPercent of them sooner. That changes no limit.
+	backPercent atomic.Uint32
+	balanced    atomic.Bool
+	backAt      atomic.Int64
+	undone      chan struct{}
 }
 
 func (o *outage) over() time.Duration { return time.Duration(o.overAt.Load()) }
@@ -145,6 +146,16 @@ func (t *timeline) refuge(region uint8, at time.Duration) uint8 {
 		return region
 	}
 	return t.nearestLive(region, at)
+}
+
+// refugeOf is refuge for one user's callers, who may be among the first to return.
+func (t *timeline) refugeOf(u *user, region uint8, at time.Duration) uint8 {
+	for _, o := range t.outages {
+		if o.evacuates(region) && o.keepsCallersAway(at) && uint32(u.slot)%100 >= o.backPercent.Load() {
+			return t.nearestLive(region, at)
+		}
+	}
+	return region
 }
 
 // nearestLive returns the nearest other region that is neither out nor cut

@@ -194,7 +194,7 @@ func (w *worker) arrive(scheduled time.Duration) {
 	op.class, op.visit, op.generation, op.seen = class, v, v.generation, v.seen
 	if v.carryToken {
 		op.Session, op.Token = true, append(op.Token, v.token...)
-		here := w.timeline.refuge(v.region, w.now-w.origin)
+		here := w.timeline.refugeOf(&a.user, v.region, w.now-w.origin)
 		op.foreignToken = v.tokenRegion != here
 		op.earlyToken = op.foreignToken && w.now-v.tokenAt < seconds(w.Workload.RTTMillis[v.tokenRegion][here]/1000)
 	}

@@ -219,9 +219,13 @@ func TestABusyRegionCatchesUpSlowlyButSurely(t *testing.T) {
 	t.Parallel()
 	l := referenceLayout()
 	l.regions, l.segmentBytes = 3, 64<<20
-	for name, c := range map[string]struct{ work, least, most time.Duration }{
-		"idle": {0, 0, 2500 * millisecond},
-		"busy": {15 * millisecond, 3 * second, 10 * second},
+	for name, c := range map[string]struct {
+		work, least, most time.Duration
+		unattended        bool
+	}{
+		"idle":                  {0, 0, 2500 * millisecond, false},
+		"busy":                  {15 * millisecond, 3 * second, 10 * second, false},
+		"busy, with no callers": {15 * millisecond, 0, 3 * second, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -241,6 +245,11 @@ func TestABusyRegionCatchesUpSlowlyButSurely(t *testing.T) {
 				}
 				began := w.now
 				for restart(); w.coverage[returned] == 0 && w.now-began < c.most; {
+					for _, p := range w.nodesIn(usWest) {
+						if p.life != nil {
+							p.life.supply.Unattended = c.unattended
+						}
+					}
 					write()
 				}
 				t.Logf("it caught up in %v", w.now-began)

@@ -13,3 +13,9 @@ A limit for each receiver would need no timer, but a busy seller's backlog would
 **Seeds that catch up slowly.** About one seed in 500 leaves a region behind after 30 s, with batches of 256 bytes and a busy market. Forcing both made 3 of 160 fail. Fetches four times as large, the obvious guess, still left 2. In one of those, two lanes took turns at one fetch for each round trip, and each fetch gained three to eight entries. The region kept moving, but hardly faster than the market wrote. This is not fixed.
 
 Seed 402 was later traced message by message. Each fetch brought its full 1,024 bytes, which was one to three entries, and took about 90 ms with its commit, while the market wrote some 35 entries a second to each lane. So the bound is four batches for each round trip. A real node's batches are at least 512 times as large, which makes that about 3 MB/s for one lane over the longest link. Only more throughput would cure it. `TestARegionCatchesUpWithALaneThatOutrunsItsFetches` forces the case, and is expected to fail.
+
+**A fetch now grows with its lane.** While the link has room to spare, a fetch may bring twice what the lane was written since the last one was sent, up to 8 MiB. So the bound is no longer the batches, and is about 40 MB/s for one lane over the longest link, by arithmetic. Several fetches at once would need an order among their answers, and a larger fixed size would queue on thin links. A source of v0.8.0 still sends four batches.
+
+That test now passes. It had never stopped its writes, so its last comparison of replicas could not have passed either. It now stops them once the region is back.
+
+The rule for a receiver that keeps failing has since become part of [that for a busy one](../../decisions/a-busy-receiver.md).
