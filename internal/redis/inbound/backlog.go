@@ -204,10 +204,10 @@ func (b *Backlog) Shed(now time.Duration) { b.shedUntil = now + sheddingTime }
 // Shedding reports whether that lasts.
 func (b *Backlog) Shedding(now time.Duration) bool { return now < b.shedUntil }
 
-// Live reports that the running requests are of no batch: load is being shed, or the client has long gone on sending.
-func (b *Backlog) Live(now time.Duration) bool {
+// Live reports that the running requests are of no batch, as the client has long gone on sending.
+func (b *Backlog) Live() bool {
 	last := b.arrivals.Back()
-	return b.Shedding(now) || last != nil && last.at-b.Arrived > FloodTime
+	return last != nil && last.at-b.Arrived > FloodTime
 }
 
 // Stale reports whether the running requests are to be refused without a look, unless they only read memory.

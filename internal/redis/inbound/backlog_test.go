@@ -162,10 +162,10 @@ func TestAFloodLeavesNothingToWait(t *testing.T) {
 
 func TestAClientThatGoesOnSendingSentNoBatch(t *testing.T) {
 	b := Backlog{Arrived: time.Hour}
-	if b.Add([]byte("GET"), b.Arrived+FloodTime); b.Live(b.Arrived + time.Second) {
+	if b.Add([]byte("GET"), b.Arrived+FloodTime); b.Live() {
 		t.Error("a batch is taken for live traffic")
 	}
-	if b.Add([]byte(" k"), b.Arrived+StallTime); !b.Live(b.Arrived + time.Second) {
+	if b.Add([]byte(" k"), b.Arrived+StallTime); !b.Live() {
 		t.Error("live traffic is taken for a batch")
 	}
 }

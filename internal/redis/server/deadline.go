@@ -35,7 +35,7 @@ func (c *conn) expired() []byte {
 	case c.input.Overflowed:
 		return admission.CauseTooLarge
 	case c.now-c.input.Arrived >= c.server.limits.roomTimeout && !c.has(library.Waits):
-		if c.input.Live(c.now) {
+		if c.input.Live() {
 			return admission.Backlog.Cause()
 		}
 		return admission.CauseTooLate
