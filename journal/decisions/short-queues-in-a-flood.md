@@ -31,7 +31,18 @@ Within 2 s of the flood's end, 95% of capacity is served with no refusal.
 
 ## On real processes
 
-Not yet measured.
+Each region had one core for its three nodes, and was offered 181,000 reads a second and five times its usual writes, 91,000. That is about half again as many as it can confirm. The table has the last five seconds of the flood, from one run each on a shared host. The writes' waits are the American nodes' own.
+
+| | Writes confirmed a second | Read p50; p99, ms | Reads refused | Admitted writes' p50, ms |
+|---|--:|--:|--:|--:|
+| v0.8.0's admission | 49,000 | 1,000; refused | 10% | 300 to 360 |
+| Short queues alone | 49,000 | 410; 1,000, and 1,000; refused in another run | None, and 7% | 320 to 360 |
+| **And longer passes for clients** | 64,000 | 22; 180 | None | 215 |
+| And a loss of up to 60% allowed | 46,000 | 30; 370 | 0.5% | 240 to 300 |
+
+So the short queues, which the model had favoured, did little by themselves. **Reads were waiting in the reactor.** It gave clients half a millisecond of each pass, first come, first served. Under overload, hundreds of pooled connections with one write each stood ahead of a connection with thousands of reads, and between any two half milliseconds came a whole pass of replication. A reactor that keeps leaving clients behind now gives them half as long as it has been doing so, up to 10 ms. Its turns are then late, which narrows the writes' window: that is how writes come to give way to reads. Longer passes were not run without the short queues.
+
+Both are far from the aim of 20 and 120 ms at twice capacity. With 30% as the most that may be lost, the processors stay full, and here three processes queue for one.
 
 ## What is left
 

@@ -204,3 +204,31 @@ func TestAResumedTaskGoesFirstButNotTwiceInARow(t *testing.T) {
 		}
 	}
 }
+
+// Each task outlasts a usual pass.
+func TestTasksThatKeepBeingLeftBehindGetLongerPasses(t *testing.T) {
+	const tasks = 200
+	loop, err := poll.New()
+	if err != nil {
+		t.Fatal(err)
+	}
+	s, q := NewScheduler(loop)
+	defer s.Close()
+	var ran sync.WaitGroup
+	pass, passes := 0, map[int]bool{}
+	for range tasks {
+		ran.Add(1)
+		s.NewTask(func() {
+			for ends := poll.Now() + passTime; poll.Now() < ends; {
+				passes[pass] = true
+			}
+			ran.Done()
+		}).Start()
+	}
+	go loop.Run(func() { pass++; q.Work() })
+	ran.Wait()
+	loop.Stop()
+	if <-loop.Done(); len(passes) > tasks*3/4 {
+		t.Errorf("%d tasks took %d passes", tasks, len(passes))
+	}
+}

@@ -2,6 +2,7 @@ package fiber
 
 import (
 	"sync"
+	"time"
 
 	"github.com/homestead-db/homestead/internal/base/ring"
 	"github.com/homestead-db/homestead/internal/sys/poll"
@@ -15,6 +16,9 @@ const idleCoroutines = 256
 type Queue struct {
 	loop      *poll.Loop
 	afterTurn func() // bound once
+	// Each pass from behindSince on has left some tasks to the next, as the last has if leftSome. Only the loop uses these.
+	behindSince time.Duration
+	leftSome    bool
 
 	mu       sync.Mutex
 	ready    ring.Queue[*Task]
@@ -45,10 +49,14 @@ func (q *Queue) Work() {
 func (q *Queue) work() {
 	t := q.take(true)
 	if t == nil {
+		q.behindSince = 0
 		return
 	}
 	now := poll.Now()
-	for ends := now + passTime; t != nil; t = q.take(now < ends) {
+	if q.behindSince == 0 {
+		q.behindSince = now
+	}
+	for ends := now + min(max(passTime, (now-q.behindSince)/2), longestPass); t != nil; t = q.take(now < ends) {
 		began := now
 		if done := t.resume(true, began+turnTime); done != nil {
 			q.keep(done)
@@ -57,6 +65,9 @@ func (q *Queue) work() {
 		t.group.spent.Add(int64(now - began))
 		t.settle()
 	}
+	if !q.leftSome {
+		q.behindSince = 0
+	}
 }
 
 // take returns the next task, or nil to end the pass.
@@ -64,7 +75,7 @@ func (q *Queue) take(inTime bool) *Task {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if q.attended = inTime && q.waiting() > 0; !q.attended {
-		if q.waiting() > 0 {
+		if q.leftSome = q.waiting() > 0; q.leftSome {
 			q.loop.Wake()
 		}
 		return nil
