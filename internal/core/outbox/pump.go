@@ -80,10 +80,10 @@ func (p *pump) idle() bool {
 	return f.bytes == 0 && len(p.rear) == 0 && p.retelling == nil && (f.gapped || !f.more && f.cursor.Covers(p.changed))
 }
 
-// standsIn reports whether a pump that is not on duty has more to deliver, and none other has got further.
+// standsIn reports whether a pump that is not on duty has more to deliver or to store as progress, and none other has got further.
 func (p *pump) standsIn() bool {
 	f := p.front
-	return !p.onDuty && (f.more || f.reading || f.bytes > 0) && !p.overtaken
+	return !p.onDuty && (f.more || f.reading || f.bytes > 0 || p.saving || p.urgent && p.confirmed() != p.saved) && !p.overtaken
 }
 
 // hear takes some pump's progress. Two may each be ahead in a lane, so only the sums are sure to compare.

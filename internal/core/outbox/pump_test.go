@@ -18,3 +18,14 @@ func TestOneOfTwoPumpsGoesOnIfEachIsAheadInALane(t *testing.T) {
 		t.Errorf("the first goes on: %v, and the second: %v", a.standsIn(), b.standsIn())
 	}
 }
+
+// Its first progress, however little, has made every other replica wait again.
+func TestAPumpThatStandsInStoresWhatItHasDelivered(t *testing.T) {
+	p := &pump{Relay: new(Relay), front: &follower{cursor: stream.Cursor{{Position: 9}}}, saved: stream.Cursor{{Position: 1}}, urgent: true}
+	if !p.standsIn() {
+		t.Error("it stops with its progress unsaved")
+	}
+	if p.saved, p.urgent = p.front.cursor, false; p.standsIn() {
+		t.Error("it goes on with nothing to do")
+	}
+}
