@@ -174,13 +174,13 @@ func (g *Group) noteLead(now time.Duration) {
 }
 
 // borrowed reports that the planned member is up, and lacks the lead only for now: it is starved or noisy, or it
-// seems well and has only yet to keep up for long enough.
+// seems well and is about to have it back.
 func (g *Group) borrowed(p *peer, now time.Duration) bool {
 	if !p.settledFor(0, now) {
 		return false
 	}
 	own := g.env.Fitness()
 	move := g.moveTo(p, own, now)
-	return !move.Fed() || move.To.Resting ||
-		!p.settledFor(timing.InTurn(int(g.log.shard))+timing.Steady, now) && !p.reluctant && g.asSound(p, own) && move.Restores()
+	overdue := p.fitness.Busy && p.settledFor(timing.InTurn(int(g.log.shard))+timing.Steady, now)
+	return !move.Fed() || move.To.Resting || !overdue && !p.reluctant && g.asSound(p, own) && move.Restores()
 }
