@@ -32,6 +32,8 @@ const (
 // queue, and one parcel under way. A send that there is no room for closes its line until the next scan.
 type courier struct {
 	*Relay
+	// slots are its senders'. It must scan and hear the same, or a send that it hears could overtake one that it has passed over.
+	slots    topology.SlotRange
 	routes   []route // by the receivers' range of slots
 	ownLines map[string]*line
 	queues   map[string]*queue
@@ -86,7 +88,7 @@ type delivery struct {
 }
 
 func newCourier(r *Relay) *courier {
-	return &courier{Relay: r, routes: make([]route, r.cluster.MaxShards()), ownLines: map[string]*line{}, queues: map[string]*queue{}, scanner: scanner{due: true}}
+	return &courier{Relay: r, slots: r.Splits.Served(), routes: make([]route, r.cluster.MaxShards()), ownLines: map[string]*line{}, queues: map[string]*queue{}, scanner: scanner{due: true}}
 }
 
 func routeOf(cluster *topology.Cluster, s *event.Send) int {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/homestead-db/homestead/internal/base/partition"
 	"github.com/homestead-db/homestead/internal/redis/event"
 )
 
@@ -101,6 +102,7 @@ func (c *courier) hear(e *event.Event) {
 		return
 	}
 	switch l := c.lineOf(&s); {
+	case !c.slots.Has(partition.Slot(s.From)): // its lane has yet to close the slot, and the new shard will deliver it
 	case !c.room().allows(l, l.bytes, c.bytes), !l.open && !l.scanned:
 		c.close(l)
 		l.leave(&s)

@@ -24,7 +24,7 @@ func (c *courier) tickLegacyPurge(now time.Duration, date clock.Date) {
 		return
 	}
 	p.retryAt = now + call.Timeout
-	name, program := command.FirstPurge(c.Splits.Served(), (date.Latest + maxSkew).Milliseconds())
+	name, program := command.FirstPurge(c.slots, (date.Latest + maxSkew).Milliseconds())
 	c.call(newCall(call.Write, name, program), func(_ resp.Value, err error) {
 		p.done = p.done || err == nil || hasCode(err, command.LoadErasedCode)
 	})

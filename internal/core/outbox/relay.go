@@ -310,7 +310,7 @@ func (r *Relay) Tick(now time.Duration) {
 	}
 	if !onDuty || r.Splits.Progress().Stage < split.Open {
 		r.courier = nil
-	} else if r.courier == nil {
+	} else if r.courier == nil || r.courier.slots != r.Splits.Served() {
 		r.courier = newCourier(r)
 	}
 	if !r.mustPump(onDuty, now) {

@@ -175,7 +175,7 @@ func (c *courier) scan() {
 	if c.busy = s != nil; s == nil {
 		return
 	}
-	data, slots, began := c.replica.Store().Snapshot(), c.Splits.Served(), c.env.Now()
+	data, slots, began := c.replica.Store().Snapshot(), c.slots, c.env.Now()
 	var fenced []string
 	var err error
 	lists := !c.fences.known

@@ -12,9 +12,6 @@ func (r *Relay) takeSplit(id lane.ID, position lane.Position, record []byte) {
 	served := r.Splits.End
 	r.Splits.Note(id, record, r.env.Now())
 	r.replica.ShowAncestry()
-	if r.Splits.End != served {
-		r.courier = nil // it has looked for sends and fences in other slots
-	}
 	if !r.Splits.Steady() || r.Splits.End != served {
 		r.replica.Store().Keys().Lose()
 		r.changed[id] = position // a new shard's changes may be waiting for the feeds to get this far
