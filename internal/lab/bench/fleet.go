@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"math"
 	"time"
 
 	"github.com/homestead-db/homestead/internal/lab/bench/results"
@@ -56,7 +57,7 @@ func (r *run) awaitServing(ctx context.Context, o *outage) *float64 {
 		}
 		healthy := min(serving, before)
 		before = serving
-		if o.backPercent.Store(uint32(100 * healthy / wholeShare)); healthy >= wholeShare {
+		if o.backPercent.Store(uint32(math.Round(100 * healthy / wholeShare))); healthy >= wholeShare {
 			now := r.elapsed()
 			o.backAt.Store(int64(now))
 			r.say("%5.0f s callers return to %s", now.Seconds(), o.Target)
