@@ -193,3 +193,13 @@ func TestTurnsDoubleWhileCopiesAreBrief(t *testing.T) {
 		t.Errorf("%d nodes had turns after %d rounds", len(brief), rounds)
 	}
 }
+
+func TestACopyThatFillsItsLinkEarnsNoTurn(t *testing.T) {
+	for bytesPerSecond, want := range map[int]int{500_000: 0, 1e9: 1} {
+		link, p := newTestLinks().From(1), path{now: time.Hour, trip: 30 * ms, bytesPerSecond: bytesPerSecond}
+		p.run(time.Second, &link.Copies)
+		if link.Copied(time.Second, p.now); link.earned(p.now) != want {
+			t.Errorf("at %d bytes a second, it has earned %d", bytesPerSecond, link.earned(p.now))
+		}
+	}
+}

@@ -25,8 +25,8 @@ const (
 	// faster than that may bring up to MostFetchBytes, while the link has room to spare.
 	FetchBatches, MostFetchBytes = 4, 8 << 20
 
-	// A copy is brief if it ends within briefTime, and its last answer is within briefQueue of the link's round
-	// trip. It was then held back by round trips, and not by the link. Each earns one more turn, up to maxTurns.
+	// A copy is brief if it ends within briefTime, never fills the link, and its last answer is within briefQueue of the
+	// link's round trip. It was then held back by round trips, and not by the link. Each earns one more turn, up to maxTurns.
 	briefTime, briefQueue = 2 * time.Second, 3 * copyQueue
 	maxTurns              = 8
 	// localTurns need no earning. One copy within a region leaves the disk idle while it works on its keys.
@@ -109,7 +109,7 @@ func (l *Link) earned(now time.Duration) (turns int) {
 
 // Copied notes the end of a copy, and how long it took. While copies are brief, their number doubles in each round.
 func (l *Link) Copied(took, now time.Duration) {
-	brief := took < briefTime && l.Copies.lastTrip() < l.rtt+briefQueue
+	brief := took < briefTime && l.Copies.unhindered(now-took, l.rtt+briefQueue)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.extraTurns, l.earnedAt = min(l.earned(now)+1, maxTurns-1), now; !brief {

@@ -48,6 +48,7 @@ type estimate struct {
 	queued  bool          // at some time, which ends the doubling
 	spare   bool
 	lateAt  time.Duration // when an answer last met a queue
+	fullAt  time.Duration // when a whole round last did
 
 	shortest  [2]time.Duration // in this period, and in the last
 	periodEnd time.Duration
@@ -103,10 +104,11 @@ func (w *Window) Full(now time.Duration) bool {
 	return w.lateAt != 0 && now-w.lateAt < basePeriod
 }
 
-func (w *Window) lastTrip() time.Duration {
+// unhindered reports whether no round has filled the link since some time, and the last answer took less than a trip.
+func (w *Window) unhindered(since, trip time.Duration) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return w.trip
+	return w.trip < trip && (w.fullAt == 0 || w.fullAt < since)
 }
 
 func (w *Window) base() time.Duration { return min(w.shortest[0], w.shortest[1]) }
@@ -140,6 +142,9 @@ func (w *Window) Observe(askedAt time.Duration, filled bool, now time.Duration) 
 func (w *Window) endRound(queued bool, now time.Duration) {
 	base, bytes := w.base(), int64(w.bytes)
 	w.queued, w.spare = w.queued || queued, !queued && (!w.filled || w.bytes == w.maxBytes)
+	if queued {
+		w.fullAt = now
+	}
 	switch {
 	case queued && now >= w.periodEnd:
 		// It empties its own queue, or that would pass for the length of the link.
