@@ -282,3 +282,27 @@ func TestACopyOfALostHistoryReplacesNoLaterWrite(t *testing.T) {
 		}
 	}
 }
+
+// Such a folder lacks the new shard, or has too little of it, and its machine's note had no entry for that when it was taken.
+func TestFoldersFromAnyStepOfASplitHideNoLaterWrite(t *testing.T) {
+	t.Parallel()
+	l := splittingLayout()
+	l.regions, l.limits.CheckpointInterval = 2, 1000*second
+	for i, step := range splitSteps {
+		t.Run(step, func(t *testing.T) {
+			t.Parallel()
+			playPastSeed(t, l, uint64(i), func(s *past) {
+				s.user, s.writes = s.movingUser(usWest, 1), 0
+				s.confirm()
+				s.makeAllRoom()
+				s.double()
+				s.until(step, func() bool { return step == "" || s.coverage[step] > 0 })
+				old := s.snapshot()
+				s.await(recoveryTime, s.unsplit)
+				s.settle()
+				west, east := s.nodesIn(usWest), s.nodesIn(usEast)
+				s.hide(old, west[0], west[2], east[0], east[2])
+			})
+		})
+	}
+}
