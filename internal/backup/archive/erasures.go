@@ -185,14 +185,21 @@ func (m *Moment) Erasures(ctx context.Context, shard topology.Shard) (atMillis m
 	return atMillis, err
 }
 
-// without returns a partition's effects as they are, if those have its last erasure behind them. If not, all
-// that is left is its tombstone, its ONCE ids without their replies, and what makes sends run once.
+// isIn reports whether a partition's effects have the erasure behind them.
+func (e *erasure) isIn(effects []byte) bool {
+	for w := range store.Writes(effects) {
+		if _, at, erased := erasureIn(w); erased && at >= e.atMillis {
+			return true
+		}
+	}
+	return false
+}
+
+// without returns what it leaves of earlier effects: its tombstone, the ONCE ids without their replies, and what makes sends run once.
 func (e *erasure) without(effects []byte) (_ []byte, dropped bool) {
 	left := store.AppendPut(nil, e.tombstone)
 	for w := range store.Writes(effects) {
-		if _, at, erased := erasureIn(w); erased && at >= e.atMillis {
-			return effects, false
-		} else if w, outlasts := AfterErasure(w); outlasts {
+		if w, outlasts := AfterErasure(w); outlasts {
 			left = store.AppendPut(left, w)
 		} else if _, isKey := command.UserKey(w.Space, w.Key); isKey {
 			dropped = true

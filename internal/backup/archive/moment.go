@@ -34,6 +34,8 @@ type Moment struct {
 	Date stream.Date
 	// Scratch is the folder for sorting logs that do not fit in memory. The default is the system's.
 	Scratch string
+	// InParts says that its readers can take a large partition by its Parts.
+	InParts bool
 	// Advanced, unless nil, is told of the stored bytes that have been read, from any goroutine.
 	Advanced func(bytes int64)
 
@@ -143,7 +145,7 @@ func (m *Moment) ShardsRead() []topology.Shard { return slices.Sorted(maps.Keys(
 // EndOf returns the moment at which a generation ends, for its shard alone. Reading
 // that also checks the lists of erasures, which only earlier moments need.
 func (a *Archive) EndOf(g *Generation) *Moment {
-	return &Moment{Archive: a, Date: g.End.Date, ends: true, audits: true, generations: map[topology.Shard]*Generation{g.Shard: g}}
+	return &Moment{Archive: a, Date: g.End.Date, InParts: true, ends: true, audits: true, generations: map[topology.Shard]*Generation{g.Shard: g}}
 }
 
 func (m *Moment) cut() stream.Date {

@@ -3,17 +3,14 @@ package archive
 import (
 	"bytes"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 
 	"github.com/homestead-db/homestead/internal/base/partition"
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/stream"
 	"github.com/homestead-db/homestead/internal/redis/command"
-	"github.com/homestead-db/homestead/internal/storage/bucket"
 	"github.com/homestead-db/homestead/internal/storage/store"
 )
 
@@ -22,6 +19,9 @@ type Partition struct {
 	Name []byte
 	// Effects put it in an empty store: its header, keys, members and ONCE ids.
 	Effects []byte
+	// Parts is nil unless the partition is large, and its moment is InParts. Effects then lack the keys and their members,
+	// which this visits some at a time. It may be called once, and only by the partition's visitor.
+	Parts func(visit func(effects []byte) error) error
 	// Erased says that the user had keys, but was erased after the moment.
 	Erased bool
 }
@@ -80,15 +80,15 @@ func (m *Moment) Home(p *Partition) (region string, pinned bool) {
 }
 
 // Each visits a shard's chosen partitions, always in the same order. Each is in memory whole,
-// and is the visitor's to keep. Any goroutine may call it.
+// but for its Parts, and is the visitor's to keep. Any goroutine may call it.
 func (m *Moment) Each(ctx context.Context, shard topology.Shard, visit func(*Partition) error) (err error) {
 	r := &reading{Moment: m, generation: m.generations[shard], ranks: m.chosenRanks(), visit: visit, merge: merge{advanced: m.Advanced}}
-	if m.Advanced == nil {
+	if r.scratch.parent = m.Scratch; m.Advanced == nil {
 		r.merge.advanced = func(int64) {}
 	}
 	defer func() {
-		if err = r.generation.explain(ctx, err); r.scratchDir != "" {
-			err = errors.Join(err, os.RemoveAll(r.scratchDir))
+		if err = errors.Join(r.generation.explain(ctx, err), r.scratch.remove()); r.large != nil {
+			err = errors.Join(err, r.large.remove())
 		}
 	}()
 	var parts index
@@ -108,10 +108,10 @@ func (m *Moment) Each(ctx context.Context, shard topology.Shard, visit func(*Par
 	}
 	if err != nil {
 		return err
-	} else if err := r.merge.each(ctx, r.take); err != nil {
+	} else if err := r.merge.each(ctx, func(i *item, logged bool) error { return r.take(ctx, i, logged) }); err != nil {
 		return err
 	}
-	return r.finish()
+	return r.finish(ctx)
 }
 
 // chosenRanks returns those of the chosen partitions in order, or nil for all.
@@ -132,12 +132,12 @@ type reading struct {
 	merge      merge
 	visit      func(*Partition) error
 
-	scratchDir string
-	scratch    *objects
+	scratch scratch
 
 	// The partition that is being gathered, and whether the log has changed it.
 	partition *Partition
 	changed   bool
+	large     *large // has its effects instead, unless nil
 	banks     Banks
 }
 
@@ -160,7 +160,7 @@ func (r *reading) sortLog(ctx context.Context) error {
 			}
 		}
 		if s.full() {
-			return r.spill(ctx, &s)
+			return r.scratch.spill(ctx, &s, &r.merge)
 		}
 		return nil
 	})
@@ -178,54 +178,73 @@ func partitionOf(transaction []byte) (name []byte, found bool) {
 	return nil, false
 }
 
-// spill seals a run under a key that is never stored, so a crash leaves nothing readable.
-func (r *reading) spill(ctx context.Context, s *sorter) (err error) {
-	if r.scratch == nil {
-		if r.scratchDir, err = os.MkdirTemp(r.Scratch, "homestead-sort-"); err != nil {
-			return err
-		}
-		r.scratch = &objects{bucket: bucket.Folder(r.scratchDir), key: []byte(rand.Text())}
-	}
-	run, err := s.write(ctx, r.scratch, fmt.Sprint(len(r.merge.readers)))
-	r.merge.addLog(r.scratch, run)
-	return err
-}
-
-func (r *reading) take(i *item, logged bool) error {
+func (r *reading) take(ctx context.Context, i *item, logged bool) error {
 	if r.partition != nil && !bytes.Equal(i.name, r.partition.Name) {
-		if err := r.finish(); err != nil {
+		if err := r.finish(ctx); err != nil {
 			return err
 		}
 	}
-	if r.partition != nil {
-		r.partition.Effects = append(r.partition.Effects, i.effects...)
-	} else if r.chosen(i.name) {
+	switch p := r.partition; {
+	case r.large != nil:
+		r.changed = r.changed || logged
+		return r.large.add(ctx, i.effects)
+	case p != nil:
+		p.Effects = append(p.Effects, i.effects...)
+	case r.chosen(i.name):
 		r.partition, r.changed = &Partition{Name: i.name, Effects: i.effects}, false
 	}
-	r.changed = r.changed || logged
+	if r.changed = r.changed || logged; r.InParts && r.partition != nil && len(r.partition.Effects) > partBytes {
+		r.large = &large{scratch: scratch{parent: r.Scratch}}
+		return r.large.add(ctx, r.partition.Effects)
+	}
 	return nil
 }
 
-func (r *reading) finish() (err error) {
-	p := r.partition
-	if r.partition = nil; p == nil {
+func (r *reading) finish(ctx context.Context) (err error) {
+	p, large := r.partition, r.large
+	if r.partition, r.large = nil, nil; p == nil {
 		return nil
+	} else if large != nil {
+		defer func() { err = errors.Join(err, large.remove()) }()
+		p.Effects, large.rest = large.rest, nil
 	}
-	if r.changed {
-		if p.Effects, err = r.settle(p); err != nil {
-			return fmt.Errorf("%w: the log of partition %.64q does not fit its copy in %s: %w", ErrDamaged, p.Name, r.generation, err)
+	settle := func(effects []byte) (_ []byte, err error) {
+		if !r.changed {
+			return effects, nil
+		} else if effects, err = r.settle(&Partition{Name: p.Name, Effects: effects}); err != nil {
+			return nil, fmt.Errorf("%w: the log of partition %.64q does not fit its copy in %s: %w", ErrDamaged, p.Name, r.generation, err)
 		}
+		return effects, nil
 	}
-	if r.audits && !r.notesErasure(p) {
+	if p.Effects, err = settle(p.Effects); err != nil {
+		return err
+	} else if r.audits && !r.notesErasure(p) {
 		return fmt.Errorf("%w: %s%s lacks an erasure", ErrDamaged, r.generation, erasedFolder)
 	}
-	if e, erased := r.erased[string(p.Name)]; erased {
+	e, erased := r.erased[string(p.Name)]
+	switch {
+	case erased && !e.isIn(p.Effects):
 		p.Effects, p.Erased = e.without(p.Effects)
-	}
-	if len(p.Effects) == 0 {
+		p.Erased = p.Erased || large != nil
+	case large != nil:
+		return r.visitInParts(ctx, p, large, settle)
+	case len(p.Effects) == 0:
 		return nil
 	}
 	return r.visit(p)
+}
+
+// visitInParts settles the keys even if the visitor does not ask for them, as that shows damage.
+func (r *reading) visitInParts(ctx context.Context, p *Partition, l *large, settle func([]byte) ([]byte, error)) error {
+	read := false
+	p.Effects, p.Parts = l.takeMembers(p.Effects), func(visit func([]byte) error) error {
+		read = true
+		return l.eachPart(ctx, settle, visit)
+	}
+	if err := r.visit(p); err != nil || read || !r.changed {
+		return err
+	}
+	return p.Parts(func([]byte) error { return nil })
 }
 
 // settle leaves it to a store to work out what puts, patches and deletions come to.

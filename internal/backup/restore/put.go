@@ -1,12 +1,14 @@
 package restore
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"fmt"
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/redis/go-redis/v9"
 
@@ -32,6 +34,61 @@ func (s *sender) put(p *archive.Partition, nonce uint64, resumes bool) error {
 		}
 		u.ErasedAt = math.MaxInt64
 	}
+	if p.Parts != nil {
+		return s.putInParts(p, u, nonce)
+	}
+	region, _ := s.homeOf(p)
+	s.countUser(p, u)
+	pieces := u.pieces(pieceBytes, pieceWrites)
+	fenced := len(pieces) > 1 || p.Fenced()
+	var stages [][]load.Command
+	if fenced {
+		stages = append(stages, u.fencing(nonce))
+	}
+	stages = append(append(stages, s.stagesOf(u, pieces, nonce)...), s.ending(p, u, nonce, fenced || resumes))
+	if err := s.sendStages(s.serverFor(region), u.name, stages, s.judgeOf(u)); err != nil {
+		return err
+	}
+	return s.flushIfFull()
+}
+
+// putInParts is put for a partition whose keys do not fit in memory. The user has all else.
+func (s *sender) putInParts(p *archive.Partition, u *user, nonce uint64) error {
+	region, _ := s.homeOf(p)
+	var erased atomic.Bool
+	unkeyed := s.judgeOf(u)
+	send := func(stages ...[]load.Command) error {
+		return s.sendStages(s.serverFor(region), u.name, stages, func(reply *redis.Cmd) error {
+			if redis.HasErrorPrefix(reply.Err(), command.LoadErasedCode) {
+				erased.Store(true)
+			}
+			return unkeyed(reply)
+		})
+	}
+	if err := cmp.Or(send(slices.Insert(s.stagesOf(u, u.pieces(pieceBytes, pieceWrites), nonce), 0, u.fencing(nonce))...), s.flush()); err != nil {
+		return err
+	}
+	err := p.Parts(func(effects []byte) error {
+		part := &user{name: u.name, Load: command.Loadable(effects, nil, s.nowMillis), lease: u.lease}
+		part.ErasedAt, u.Keys, u.Lost = u.ErasedAt, u.Keys+part.Keys, u.Lost+part.Lost
+		if err := send(s.stagesOf(part, part.pieces(pieceBytes, pieceWrites), nonce)...); err != nil {
+			return err
+		} else if len(s.later) > 0 { // as the loading list has room for only one part's collections
+			return s.flush()
+		}
+		return s.flushIfFull()
+	})
+	if err = cmp.Or(err, s.flush()); err != nil {
+		return err
+	}
+	if erased.Load() {
+		p.Erased, u.Keys = true, 0
+	}
+	s.countUser(p, u)
+	return send(s.ending(p, u, nonce, true))
+}
+
+func (s *sender) countUser(p *archive.Partition, u *user) {
 	region, pinned := s.homeOf(p)
 	s.count(func(r *Result) {
 		if r.Keys, r.Lost = r.Keys+int64(u.Keys), r.Lost+int64(u.Lost); p.Erased {
@@ -44,12 +101,15 @@ func (s *sender) put(p *archive.Partition, nonce uint64, resumes bool) error {
 		}
 		r.notePartial(p)
 	})
-	pieces := u.pieces(pieceBytes, pieceWrites)
-	fenced := len(pieces) > 1 || p.Fenced()
-	var stages [][]load.Command
-	if fenced { // All runs give the same id, or one could fence a user whom another has finished.
-		stages = append(stages, []load.Command{load.Atomically(u.name, []any{"ONCE", fmt.Sprint(onceIDPrefix, nonce)}, u.step(nonce, command.LoadFence, nil))})
-	}
+}
+
+// fencing returns the first stage of a user who is written in several. All runs give the same id, or one could fence a user whom another has finished.
+func (u *user) fencing(nonce uint64) []load.Command {
+	return []load.Command{load.Atomically(u.name, []any{"ONCE", fmt.Sprint(onceIDPrefix, nonce)}, u.step(nonce, command.LoadFence, nil))}
+}
+
+// stagesOf returns those that put some pieces.
+func (s *sender) stagesOf(u *user, pieces []piece, nonce uint64) (stages [][]load.Command) {
 	var first, closing []load.Command
 	for _, piece := range pieces {
 		if write := u.step(nonce, command.LoadPut, piece.effects); !piece.closes {
@@ -59,20 +119,27 @@ func (s *sender) put(p *archive.Partition, nonce uint64, resumes bool) error {
 		}
 		s.waitingBytes += len(piece.effects)
 	}
-	var last []load.Command
-	if (fenced || resumes) && !p.Fenced() { // an earlier run may have fenced keys that have expired since
+	return append(stages, first, closing)
+}
+
+// ending returns a user's last stage. An earlier run may have fenced keys that have expired since.
+func (s *sender) ending(p *archive.Partition, u *user, nonce uint64, mayBeFenced bool) (last []load.Command) {
+	if mayBeFenced && !p.Fenced() {
 		last = append(last, u.step(nonce, command.LoadUnfence, nil))
 	}
-	if s.cluster.Has(region) && pinned {
+	if region, pinned := s.homeOf(p); s.cluster.Has(region) && pinned {
 		last = append(last, load.Command{"HS.MOVE", u.name, region, "PIN", "FENCED"})
 	} else if s.cluster.Has(region) && u.Keys > 0 && !s.isNamedHome(u.name, region) {
 		last = append(last, load.Command{"HS.MOVE", u.name, region, "FENCED"})
 	}
-	err := s.sendStages(s.serverFor(region), u.name, append(stages, first, closing, last), s.judgeOf(u))
-	if err == nil && (len(s.later) >= maxWaiting*load.Workers || s.waitingBytes >= maxWaitingBytes) {
+	return last
+}
+
+func (s *sender) flushIfFull() error {
+	if len(s.later) >= maxWaiting*load.Workers || s.waitingBytes >= maxWaitingBytes {
 		return s.flush()
 	}
-	return err
+	return nil
 }
 
 // judgeOf returns that of a user's writes. If the cluster has erased them, it stores what must outlast that.

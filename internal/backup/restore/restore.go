@@ -47,6 +47,8 @@ type Options struct {
 	Log        io.Writer
 }
 
+func (o *Options) whole() bool { return len(o.Partitions) == 0 && o.Pattern == nil }
+
 // A Result says what a restore has done.
 type Result struct {
 	At stream.Date
@@ -128,8 +130,7 @@ func Run(ctx context.Context, a *archive.Archive, target redis.Options, o Option
 	j.near.OnAbandoned(j.noteAbandoned)
 	j.foreign = !a.Same(&cluster.Origin)
 	j.result.Foreign = j.foreign
-	whole := len(o.Partitions) == 0 && o.Pattern == nil
-	switch {
+	switch whole := o.whole(); {
 	case whole && o.Replace:
 		err = errors.New("--replace needs --partition or --match: a whole restore only fills a new cluster")
 	case whole:
@@ -194,6 +195,7 @@ func (j *job) open(ctx context.Context, a *archive.Archive) (err error) {
 	if j.moment, err = a.At(ctx, j.At, j.Partitions); err != nil {
 		return err
 	}
+	j.moment.InParts = j.whole()
 	if j.moment.Date != held {
 		if j.release = j.moment.Hold(ctx, j.Log); release != nil {
 			release()

@@ -53,6 +53,22 @@ func Writes(effects []byte) iter.Seq[Write] {
 	}
 }
 
+// Apart yields each write of some effects with a transaction that makes it alone, which is valid until the next.
+func Apart(effects []byte) iter.Seq2[Write, []byte] {
+	return func(yield func(Write, []byte) bool) {
+		var one []byte
+		for slot, body, rest, ok := cutTransaction(effects); ok; slot, body, rest, ok = cutTransaction(rest) {
+			for _, r := range records(body, 0) {
+				one = append(beginTransaction(one[:0], slot), r...)
+				endTransaction(one)
+				if value, put := r.stored(); !yield(Write{slot, r.space(), r.key(), put, value}, one) {
+					return
+				}
+			}
+		}
+	}
+}
+
 // AppendPut appends a transaction that makes a write, which is a put.
 func AppendPut(effects []byte, w Write) []byte {
 	start := len(effects)
