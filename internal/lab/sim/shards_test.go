@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"runtime"
 	"slices"
 	"testing"
@@ -21,6 +22,7 @@ import (
 	"github.com/homestead-db/homestead/internal/core/split"
 	"github.com/homestead-db/homestead/internal/core/stream"
 	"github.com/homestead-db/homestead/internal/lab/history"
+	"github.com/homestead-db/homestead/internal/redis/command"
 )
 
 func eachSeed(t *testing.T, seeds uint64, try func(seed uint64) error) {
@@ -440,5 +442,40 @@ func TestOnlyAFewShardsAreCopiedAtOnce(t *testing.T) {
 		w.expect(w.coverage["a new shard is copying"] == 4, "%d copies have begun", w.coverage["a new shard is copying"])
 		release()
 		w.await(recoveryTime, w.unsplit)
+	})
+}
+
+// The lanes close one after another. So a courier that no longer looks for a user's earlier sends may yet hear of a later one.
+func TestNoSendOvertakesOneWhoseSlotIsClosing(t *testing.T) {
+	t.Parallel()
+	playOn(t, splittingLayout(), 1, func(w *world) {
+		w.makeAllRoom()
+		sent, stop := map[string]int{}, false
+		for home := range topology.Region(w.regions) {
+			key := "{" + w.movingUser(home, 1) + "}"
+			var send func()
+			send = func() {
+				c := callOf(call.Write, key, []string{"HS.SEND", "INCR", "{bank}" + key})
+				c.Program.Mode, c.Done = command.Atomic, func(c *call.Call) {
+					if w.expect(c.Outcome != call.Unknown, "a send may have been made"); !c.Failed() {
+						sent["{bank}"+key]++
+					}
+				}
+				if l := w.gateway(home).life; !stop {
+					l.do(func() { l.deliver(l.host.Prepare(c)) })
+					w.after(5*millisecond, send)
+				}
+			}
+			send()
+		}
+		w.double()
+		w.until("the switch", func() bool { return w.coverage["a new shard is serving"] > 0 })
+		stop = true
+		w.await(recoveryTime, w.unsplit)
+		w.run(5 * second)
+		for _, key := range slices.Sorted(maps.Keys(sent)) {
+			got, err := w.askAny(call.StrongRead, key, "GET", key)
+			w.expect(err == nil && string(got.Bytes) == fmt.Sprint(sent[key]), "of %d sends, %s has had %s (%v)", sent[key], key, got.Bytes, err)
+		}
 	})
 }
