@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/homestead-db/homestead/internal/redis/admission"
+	"github.com/homestead-db/homestead/internal/redis/closing"
 	"github.com/homestead-db/homestead/internal/redis/library"
 )
 
@@ -63,7 +64,7 @@ func (c *conn) hindrance() []byte {
 		return c.lateCause()
 	case c.abandoned():
 		return []byte(causeSkipped)
-	case c.parting.stage == library.Refusing:
+	case c.parting.Stage == closing.Refusing:
 		return admission.CauseStopping
 	}
 	return nil

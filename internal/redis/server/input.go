@@ -106,7 +106,7 @@ func (c *conn) inputBuffer() []byte {
 
 // runInput runs the whole requests in buf, and keeps the rest for later.
 func (c *conn) runInput(buf []byte) {
-	if c.closesNow() {
+	if c.parting.EndsBeforeInput(c.asClient()) {
 		c.stopReading()
 	}
 	for size := 1; size > 0 && len(buf) > 0 && !c.stopped.Load(); buf = buf[size:] {

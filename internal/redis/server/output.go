@@ -1,7 +1,7 @@
 package server
 
 import (
-	"github.com/homestead-db/homestead/internal/redis/library"
+	"github.com/homestead-db/homestead/internal/redis/closing"
 	"github.com/homestead-db/homestead/internal/redis/resp"
 )
 
@@ -10,10 +10,10 @@ var replyDropped = resp.AppendError(nil, unknown+"its reply was not read in time
 
 // send sends the workspace's replies, and empties it of them.
 func (c *conn) send() {
-	c.work.out = c.output.Send(c.work.out, c.withholds(), c.now)
+	c.work.out = c.output.Send(c.work.out, c.parting.Withholds(c.tx != nil) && !c.stopped.Load(), c.now)
 	// A connection that has written stays open however long its client takes no replies. But a few such clients would keep the
 	// whole budget, so their large replies then give way to an error.
-	if c.inTheWay.Load() && c.inTheWay.Swap(false) && c.parting.stage == library.Serving {
+	if c.inTheWay.Load() && c.inTheWay.Swap(false) && c.parting.Stage == closing.Serving {
 		if c.leaveLoop(c.output.Waiting()); !c.output.Prune(replyDropped) {
 			c.abort()
 		}

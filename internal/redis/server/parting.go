@@ -6,45 +6,24 @@ import (
 	"slices"
 	"time"
 
-	"github.com/homestead-db/homestead/internal/redis/library"
+	"github.com/homestead-db/homestead/internal/redis/closing"
 	"github.com/homestead-db/homestead/internal/sys/poll"
 )
 
-// A client whose connection ends amid a pipeline may send all of it again, with the writes that have run. One whose
-// connection ends amid a transaction may go on without its WATCH. So a node closes a connection that has written only
-// when it stops, and then outside any transaction and between two pipelines.
-//
-// The only sign of a pipeline's end is a silence, which a busy client never leaves. But it does wait for its replies,
-// so the node withholds their last bytes until it has.
+// This file and parting_together.go show package closing what it needs of connections, and do what it says.
 
-const (
-	pollInterval = 25 * time.Millisecond
-	// PartingTime is the longest that Shutdown needs.
-	PartingTime = library.PartingTime
-)
-
-// A parting is a connection's way to being closed. The connection's lock guards it.
-type parting struct {
-	stage library.Stage
-	// delivered is how much the client had taken at movedAt.
-	delivered int64
-	movedAt   time.Duration
-	batchAt   time.Duration // see UnbatchedFor
-	held      bool          // see parting_together.go
-	heldAt    time.Duration
-	// These say that its pipeline's end has been put off, and that it is held with such a request: see parting_loads.go.
-	puttingOff, repeats bool
-}
+// PartingTime is the longest that Shutdown needs.
+const PartingTime = closing.PartingTime
 
 // part returns once all the connections have ended, or the context has.
 func (s *Server) part(ctx context.Context, conns []*conn, began time.Duration) {
 	conns = slices.Clone(conns)
-	for told := false; ctx.Err() == nil; time.Sleep(pollInterval) {
+	for told := false; ctx.Err() == nil; time.Sleep(closing.PollInterval) {
 		s.beat() // for the patrol, which may have ended
 		if conns = slices.DeleteFunc(conns, func(c *conn) bool { return c.pollParting(began, poll.Now()) }); len(conns) == 0 {
 			return
 		}
-		if !told && poll.Now()-began > library.StuckTime+time.Second {
+		if !told && poll.Now()-began > closing.StuckTime+time.Second {
 			told = true
 			s.options.Logger.Warn("waiting for clients that have written and never fall silent, as they may be amid a pipeline",
 				"clients", len(conns), "first", conns[0].describe(), "at_most", PartingTime)
@@ -63,52 +42,36 @@ func (c *conn) pollParting(began, now time.Duration) (ended bool) {
 }
 
 func (c *conn) advanceParting(began, now time.Duration) {
-	p, s := &c.parting, c.situation(began, now)
-	switch p.stage = s.Stage(); {
-	case p.stage == library.CutOff:
-		c.abort()
-	case p.stage == library.Closing && c.tx == nil, c.held():
-		c.stopReading()
-	default:
-		c.dripWithheld(s)
-	}
+	c.take(c.parting.Poll(&c.server.ending, c.sight(now), began, now))
 }
 
-// dripWithheld sends those of the withheld bytes that need not or cannot wait any longer.
-func (c *conn) dripWithheld(s library.Situation) {
+func (c *conn) take(steps closing.Steps) {
 	switch {
-	case c.output.Places() > 0: // a later reply is to come
+	case steps&closing.Abort != 0:
+		c.abort()
+	case steps&closing.End != 0:
+		c.stopReading()
+	case steps&closing.SendWithheld != 0:
 		c.output.Release(0, c.now)
-	case s.SilentFor >= library.HaltTime/2:
+	case steps&closing.DripWithheld != 0:
 		c.output.Release(1, c.now)
 	}
-}
-
-func (c *conn) situation(began, now time.Duration) library.Situation {
-	p, running := &c.parting, c.work != nil
-	if delivered := c.socket.Delivered(); delivered != p.delivered {
-		p.delivered, p.movedAt = delivered, now
-	}
-	if c.midRequest.Load() || c.input.SeatedInBulk(now) {
-		p.batchAt = now
-	}
-	return library.Situation{
-		Traits: c.allTraits(), Wrote: c.wrote.Load(), Running: running, Leaves: c.leavesByRedirect(),
-		AtRest: !running && c.tx == nil && !c.midRequest.Load() && c.output.Places() == 0 &&
-			c.output.Waiting() == 0 && c.socket.Unread() == 0 && c.socket.Undelivered() == 0,
-		LastedFor: now - began, SilentFor: now - c.input.NewestAt, StuckFor: now - max(began, p.movedAt, c.input.NewestAt),
-		UnbatchedFor: now - p.batchAt,
+	if steps&closing.Wake != 0 {
+		c.task.Wake()
 	}
 }
 
-// closesNow precedes new input. A busy client may never be found outside a transaction by a poll.
-func (c *conn) closesNow() bool {
-	return c.parting.stage == library.Closing && c.tx == nil && (c.has(library.ResendsOnlyUnanswered) || c.has(library.OpensLikeIoredis) || !c.wrote.Load())
+func (c *conn) asClient() closing.Client {
+	return closing.Client{Traits: c.allTraits(), Routed: c.routing != nil, Wrote: c.wrote.Load(), InTransaction: c.tx != nil, BusyBytes: c.input.BusyBytes}
 }
 
-// withholds reports whether the last bytes of replies must wait. A transaction is let through, as its connection must outlive it.
-func (c *conn) withholds() bool {
-	return (c.parting.stage == library.Withholding || c.parting.stage == library.Refusing) && c.tx == nil && !c.stopped.Load()
+func (c *conn) sight(now time.Duration) closing.Sight {
+	running, hasCalls, midRequest := c.work != nil, c.output.Places() > 0, c.midRequest.Load()
+	return closing.Sight{
+		Client: c.asClient(), Leaves: c.leavesByRedirect(), Running: running, HasCalls: hasCalls,
+		InBatch: midRequest || c.input.SeatedInBulk(now), Delivered: c.socket.Delivered(), InputAt: c.input.NewestAt,
+		AtRest: !running && c.tx == nil && !midRequest && !hasCalls && c.output.Waiting() == 0 && c.socket.Unread() == 0 && c.socket.Undelivered() == 0,
+	}
 }
 
 // awaitKeepers waits for the transactions for whose sake slot maps still name this node.
@@ -120,13 +83,13 @@ func (s *Server) awaitKeepers(ctx context.Context) {
 		if awaited[c] = cmp.Or(awaited[c], c.tx); c.closed || c.tx != awaited[c] || c.routing == nil || !c.routing.keeps {
 			return true
 		}
-		if c.situation(began, poll.Now()).Stage() == library.CutOff {
+		if now := poll.Now(); c.parting.Observe(c.sight(now), began, now).Stage() == closing.CutOff {
 			c.abort()
 		}
 		_, shard := c.shardLayout(c.routing.kept)
 		return shard.Primary.Node == s.options.Self.ID
 	}
-	for conns := s.connections(); ctx.Err() == nil && poll.Now()-began < library.ServingTime; time.Sleep(pollInterval) {
+	for conns := s.connections(); ctx.Err() == nil && poll.Now()-began < closing.ServingTime; time.Sleep(closing.PollInterval) {
 		if conns = slices.DeleteFunc(conns, ended); len(conns) == 0 {
 			return
 		}

@@ -9,37 +9,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/homestead-db/homestead/internal/redis/library"
+	"github.com/homestead-db/homestead/internal/redis/closing"
 	"github.com/homestead-db/homestead/internal/redis/outbound"
 	"github.com/homestead-db/homestead/internal/sys/poll"
 )
-
-func TestStages(t *testing.T) {
-	const second = time.Second
-	shared, nameless := traitsOf("ioredis"), library.OpensLikeIoredis
-	for name, c := range map[string]struct {
-		library.Situation
-		want library.Stage
-	}{
-		"a reader":                     {library.Situation{}, library.Closing},
-		"a reader amid its input":      {library.Situation{Running: true, LastedFor: second}, library.Withholding},
-		"a writer, at first":           {library.Situation{Wrote: true, AtRest: true}, library.Serving},
-		"a writer that may be halting": {library.Situation{Wrote: true, AtRest: true, LastedFor: 9 * second, SilentFor: library.HaltTime - 1}, library.Withholding},
-		"a writer that waits":          {library.Situation{Wrote: true, AtRest: true, LastedFor: 2 * second, SilentFor: library.HaltTime}, library.Closing},
-		"a writer that was long idle":  {library.Situation{Wrote: true, AtRest: true, SilentFor: time.Hour}, library.Closing},
-		"a writer amid something":      {library.Situation{Wrote: true, LastedFor: 9 * second, SilentFor: 9 * second, StuckFor: 9 * second}, library.Withholding},
-		"a writer that stays there":    {library.Situation{Wrote: true, LastedFor: library.StuckTime, SilentFor: library.StuckTime, StuckFor: library.StuckTime}, library.CutOff},
-		"a writer that goes on":        {library.Situation{Wrote: true, LastedFor: library.ServingTime - 1}, library.Withholding},
-		"a writer that never ends":     {library.Situation{Wrote: true, LastedFor: library.ServingTime}, library.Refusing},
-		"ioredis":                      {library.Situation{Traits: shared, Wrote: true, Running: true}, library.Closing},
-		"perhaps ioredis":              {library.Situation{Traits: nameless, Wrote: true, LastedFor: library.StuckTime - 1, UnbatchedFor: time.Hour}, library.Withholding},
-		"perhaps ioredis, in the end":  {library.Situation{Traits: nameless, Wrote: true, LastedFor: library.StuckTime, UnbatchedFor: library.UnbatchedTime}, library.Closing},
-	} {
-		if got := c.Stage(); got != c.want {
-			t.Errorf("%s: stage %d, want %d", name, got, c.want)
-		}
-	}
-}
 
 // A stop is one that a test takes through its steps, on a clock of its own.
 type stop struct {
@@ -55,7 +28,7 @@ func startStop(t *testing.T, opening string) *stop {
 	p.play(opening + " -> …\nINCR k -> 1")
 	t.Cleanup(func() { _ = p.Close() })
 	s := &stop{peer: p, rig: r, conn: r.connections()[0]}
-	s.after(library.NoticeTime)
+	s.after(closing.NoticeTime)
 	return s
 }
 
@@ -89,11 +62,11 @@ func TestAStopNeverSplitsAPipelineHoweverSlowAndHalting(t *testing.T) {
 			parts = 6
 		}
 		for range parts {
-			if s.request("INCR k"); s.after(library.HaltTime - time.Millisecond) {
+			if s.request("INCR k"); s.after(closing.HaltTime - time.Millisecond) {
 				t.Fatalf("after %q, the connection was closed %v into a pipeline", opening, s.lastedFor)
 			}
 		}
-		if !s.after(library.HaltTime) {
+		if !s.after(closing.HaltTime) {
 			t.Fatal("the connection was not closed after its pipeline")
 		}
 		for i := range parts {
@@ -119,10 +92,10 @@ func TestAStopSplitsNoBatchForOpeningLikeIoredis(t *testing.T) {
 				c.advanceParting(began, began+lastedFor)
 				return c.stopped.Load()
 			}
-			if pollAt(2*library.StuckTime, true) || pollAt(2*library.StuckTime+pollInterval, false) {
+			if pollAt(2*closing.StuckTime, true) || pollAt(2*closing.StuckTime+closing.PollInterval, false) {
 				t.Error("it was closed amid its batch")
 			}
-			if !pollAt(3*library.StuckTime, false) {
+			if !pollAt(3*closing.StuckTime, false) {
 				t.Error("it was not closed, though it has long sent only single requests")
 			}
 		})
@@ -133,22 +106,22 @@ func TestAStopWaitsForASenderThatHaltsAmidARequest(t *testing.T) {
 	s := startStop(t, "PING")
 	s.sendRaw("*2\r\n$4\r\nINCR")
 	eventually(t, "it has arrived", s.conn.midRequest.Load)
-	if s.after(library.StuckTime - time.Second) {
+	if s.after(closing.StuckTime - time.Second) {
 		t.Fatal("the connection was closed amid a request")
 	}
 	s.sendRaw("\r\n$1\r\nk\r\n")
 	eventually(t, "it has run", func() bool { return !s.conn.midRequest.Load() })
-	s.after(library.HaltTime)
+	s.after(closing.HaltTime)
 	s.expect("2")
 	s.expectEnd()
 }
 
 func TestAStopRefusesWhatIsLeftOfAnEndlessPipeline(t *testing.T) {
 	s := startStop(t, "PING")
-	s.lastedFor = library.ServingTime
+	s.lastedFor = closing.ServingTime
 	s.after(0)
 	s.request("INCR k")
-	s.after(library.HaltTime)
+	s.after(closing.HaltTime)
 	s.expect("-TRYAGAIN: the node is stopping")
 	s.expectEnd()
 }
@@ -157,7 +130,7 @@ func TestAWithheldReplyEndsByteByByte(t *testing.T) {
 	s := startStop(t, "PING")
 	s.request("PING")
 	for i, want := range []string{"+PONG", "\r", "\n"} {
-		s.after(time.Duration(i) * library.HaltTime / 2)
+		s.after(time.Duration(i) * closing.HaltTime / 2)
 		got := make([]byte, 16)
 		if n, err := s.Read(got); err != nil || string(got[:n]) != want {
 			t.Fatalf("it was sent %q (%v), want %q", got[:n], err, want)
@@ -226,14 +199,14 @@ func TestAStopWaitsForAClientJustWhileItReads(t *testing.T) {
 			must(t, err)
 			return c.socket.Delivered() > before
 		})
-		now += library.StuckTime
+		now += closing.StuckTime
 		c.pollParting(began, now)
 	}
 	if c.output.Aborted() {
 		t.Fatal("a client was cut off as it read")
 	}
 	eventually(t, "it is cut off", func() bool {
-		now += library.StuckTime
+		now += closing.StuckTime
 		return c.pollParting(began, now)
 	})
 }
@@ -251,7 +224,7 @@ func TestRedisPyBeginsNoWatchAsANodeStops(t *testing.T) {
 	watching, late := openWatch(r), r.dialAs("redis-py")
 	stopped := make(chan error)
 	go func() { stopped <- r.Shutdown(context.Background()) }()
-	eventually(t, "the stop has begun", r.settling.Load)
+	eventually(t, "the stop has begun", r.ending.Begun)
 	late.send("WATCH k")
 	watching.play("UNWATCH -> OK")
 	late.expectEnd()
@@ -294,13 +267,13 @@ func TestWithheldBytesKeepTheirPlaceWhenAPartingBeginsAnew(t *testing.T) {
 	r := startRig(t, nil)
 	p := r.dialAs("go-redis")
 	p.play("INCR k -> 1")
-	r.awaitConn("it withholds", func(c *conn) bool { c.parting.stage = library.Withholding; return true })
+	r.awaitConn("it withholds", func(c *conn) bool { c.parting.Stage = closing.Withholding; return true })
 	p.send("INCR k")
 	r.awaitConn("it serves again", func(c *conn) bool {
 		if c.output.Withheld() > 0 {
-			c.parting.stage = library.Serving
+			c.parting.Stage = closing.Serving
 		}
-		return c.parting.stage == library.Serving
+		return c.parting.Stage == closing.Serving
 	})
 	p.send("INCR k")
 	p.expect("2", "3")

@@ -4,25 +4,16 @@ import (
 	"context"
 	"time"
 
+	"github.com/homestead-db/homestead/internal/redis/closing"
 	"github.com/homestead-db/homestead/internal/redis/command"
 	"github.com/homestead-db/homestead/internal/redis/library"
 	"github.com/homestead-db/homestead/internal/sys/poll"
 )
 
-// When a pipeline of redis-py's asyncio cluster client meets a closed connection or port, the client closes all its
-// other connections. Their tasks then send again what was under way, and go on with their transactions without a WATCH.
-// Its blocking client cannot be told from it. So both are given one node for all slots, and that node keeps its ports and
-// all their connections open until none of those has anything under way. It then closes them together.
-//
-// Meanwhile a connection that is between two pipelines is held: its next write waits. If the rest have not got that far
-// by the end of a round, the write runs after all, and its connection is held again after it.
-//
-// Standalone loaders may never all get that far at once. So if maps name only cluster ports, the client port's
-// connections are left to part one by one after a while.
+// errPutOff lacks the colon of tryAgain, so that the library repeats the request.
+const errPutOff refusal = "TRYAGAIN the node is closing its connections"
 
 const (
-	// roundTime lets a connection that has just been sent a request prove to be silent.
-	roundTime = library.HaltTime + 4*pollInterval
 	// refreshTime delays such a client's new connections, and a map that it asks for after a failure. All its tasks
 	// have then met their closed connections before any can write on another.
 	refreshTime = 100 * time.Millisecond
@@ -56,9 +47,10 @@ func (c *conn) delayMap() {
 	}
 }
 
-// closeTogether closes those connections. Any later one is closed at its first write.
+// closeTogether closes the connections of clients that need that. Any later one is closed at its first write.
 func (s *Server) closeTogether(ctx context.Context, began time.Duration) {
 	s.holdTogether(ctx, began)
+	s.ending.Close()
 	s.closeHeld()
 	var wait time.Duration
 	watching := false
@@ -79,16 +71,14 @@ func (s *Server) closeTogether(ctx context.Context, began time.Duration) {
 
 // holdTogether returns once all those connections may be closed.
 func (s *Server) holdTogether(ctx context.Context, began time.Duration) {
-	s.settlingSince = poll.Now()
-	for s.settling.Store(true); ctx.Err() == nil && !s.pollAllHolding(began); {
-		time.Sleep(pollInterval)
+	for s.ending.Begin(poll.Now()); ctx.Err() == nil && !s.pollAllHolding(began); {
+		time.Sleep(closing.PollInterval)
 	}
 }
 
 func (s *Server) pollAllHolding(began time.Duration) (all bool) {
-	if all = true; poll.Now()-s.settlingSince >= library.StuckTime && !s.greetedUnrouted.Load() {
-		s.anyKeyPortParts.Store(true)
-	}
+	s.ending.Review(poll.Now())
+	all = true
 	for _, c := range s.connections() {
 		all = c.pollHolding(began, poll.Now()) && all
 	}
@@ -99,80 +89,66 @@ func (s *Server) pollAllHolding(began time.Duration) (all bool) {
 func (c *conn) pollHolding(began, now time.Duration) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	p := &c.parting
-	if c.closed || !c.closesTogether() {
-		// It may have yet to give its name, or have dropped it with RESET.
-		c.hold()
-		p.held = !c.wrote.Load() && c.tx == nil
+	if client := c.asClient(); c.closed || !c.server.ending.Together(client) {
+		c.take(c.parting.PollApart(client, now))
 		return true
 	}
-	s := c.situation(began, now)
-	switch stage := s.Stage(); {
-	case p.held && c.loads(now):
-		return c.pollLoader(now)
-	case p.held || stage == library.CutOff:
-		return true
-	case stage == library.Closing && c.tx == nil:
-		c.hold()
-		return false // its client has until the next poll to take the last reply
-	case stage != library.Closing:
-		p.stage = stage
-	}
-	c.dripWithheld(s)
-	c.task.Wake() // in case it is blocked
-	return false
-}
-
-func (c *conn) hold() {
-	p := &c.parting
-	p.held, p.heldAt, p.puttingOff, p.stage = true, poll.Now(), false, library.Serving
-	c.output.Release(0, c.now)
-}
-
-func (c *conn) release() { c.parting.held, c.parting.stage = false, library.Withholding }
-
-func (c *conn) closesTogether() bool {
-	return c.has(library.ClosesTogether) && (c.routing != nil || !c.server.anyKeyPortParts.Load())
+	steps, ready := c.parting.PollHolding(&c.server.ending, c.sight(now), began, now)
+	c.take(steps)
+	return ready
 }
 
 // noteLibrary follows a greeting.
 func (c *conn) noteLibrary() {
 	if c.has(library.ClosesTogether) && !c.server.options.Backend.Layout().Direct {
-		c.server.greetedUnrouted.Store(true)
+		c.server.ending.NoteUnrouted()
 	}
 }
 
-func (c *conn) held() bool { return c.parting.held && c.closesTogether() }
+func (c *conn) held() bool { return c.parting.Held && c.server.ending.Together(c.asClient()) }
 
 // settles reports whether a stop is waiting for the connection to have nothing under way.
-func (c *conn) settles() bool { return c.server.settling.Load() && c.closesTogether() }
+func (c *conn) settles() bool {
+	return c.server.ending.Begun() && c.server.ending.Together(c.asClient())
+}
 
 // awaitRelease precedes a held connection's request, and reports whether that may run.
 func (c *conn) awaitRelease(args [][]byte) bool {
-	switch lower(args[0]) {
-	case "auth", "hello", "client", "cluster", "command", "ping", "unwatch":
+	ending := &c.server.ending
+	if !c.parting.Detains(ending, c.asClient(), args, c.waitingBytes() == 1, c.now) {
 		return true
 	}
-	p, spec := &c.parting, command.Lookup(args[0])
-	if p.repeats = c.wasPutOff(args); !p.repeats && spec != nil && spec.Flags&command.ReadOnly != 0 {
-		return true
-	}
-	closed := c.awaitClosing(roundTime - (poll.Now()-c.server.settlingSince)%roundTime)
-	if p.repeats = false; !closed {
-		c.release()
-	}
+	closed := c.awaitClosing(ending.RoundLeft(poll.Now()))
+	c.parting.EndWait(closed)
 	return !closed
+}
+
+// putsOff reports whether a request is to get errPutOff.
+func (c *conn) putsOff(args [][]byte) bool {
+	return c.parting.PutsOff(&c.server.ending, c.asClient(), args, c.waitingBytes() == 1, c.endsPipeline, c.now)
+}
+
+// endsPipeline waits a moment, and reports whether nothing has followed the request in hand.
+func (c *conn) endsPipeline() bool {
+	followed := func() bool { return c.waitingBytes() > 1 }
+	if !followed() {
+		c.awaitAtMost(c.input.NewestAt+c.server.limits.passingTime-c.now, func() bool {
+			c.readAhead()
+			return followed()
+		})
+	}
+	return !followed()
 }
 
 // awaitClosing reports whether the node closes its connections within some time, and then ends this one. A release ends the wait.
 func (c *conn) awaitClosing(limit time.Duration) (closed bool) {
-	closing, until, held := c.server.closing, c.now+limit, c.parting.held
+	closes, until, held := c.server.closing, c.now+limit, c.parting.Held
 	defer c.wakeAt(until).Stop()
-	defer context.AfterFunc(closing, c.task.Wake)()
+	defer context.AfterFunc(closes, c.task.Wake)()
 	c.await(func() bool {
-		return closing.Err() != nil || c.stopped.Load() || c.now >= until || held && !c.parting.held
+		return closes.Err() != nil || c.stopped.Load() || c.now >= until || held && !c.parting.Held
 	})
-	if closing.Err() != nil {
+	if closes.Err() != nil {
 		c.stopReading()
 	}
 	return c.stopped.Load()
@@ -185,8 +161,8 @@ func (c *conn) beginWatching() bool {
 		return true
 	}
 	if c.output.Places() == 0 { // as such a client sends nothing else with a WATCH
-		c.hold()
+		c.take(c.parting.Hold(poll.Now()))
 	}
-	c.awaitClosing(max(roundTime, c.server.limits.roomTimeout))
+	c.awaitClosing(max(closing.RoundTime, c.server.limits.roomTimeout))
 	return false
 }

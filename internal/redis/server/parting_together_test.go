@@ -8,14 +8,14 @@ import (
 	"time"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
-	"github.com/homestead-db/homestead/internal/redis/library"
+	"github.com/homestead-db/homestead/internal/redis/closing"
 	"github.com/homestead-db/homestead/internal/sys/poll"
 )
 
 func (r *rig) beginStop() (stopped chan error) {
 	stopped = make(chan error)
 	go func() { stopped <- r.Shutdown(context.Background()) }()
-	eventually(r.t, "the stop has begun", r.settling.Load)
+	eventually(r.t, "the stop has begun", r.ending.Begun)
 	return stopped
 }
 
@@ -127,10 +127,10 @@ func TestAStopDoesNotWaitForAllStandaloneLoadersAtOnce(t *testing.T) {
 		r := startRoutedRig(t, nil)
 		r.backend.setLayout(direct, func(topology.Shard) topology.NodeID { return 3 })
 		r.anyKey.dialNamed("redis-py").play("WATCH b -> OK")
-		if r.settlingSince = poll.Now(); r.pollAllHolding(poll.Now()) {
+		if r.ending.Begin(poll.Now()); r.pollAllHolding(poll.Now()) {
 			t.Error("it does not wait at first")
 		}
-		if r.settlingSince -= library.StuckTime; r.pollAllHolding(poll.Now()) != direct {
+		if r.ending.Begin(poll.Now() - closing.StuckTime); r.pollAllHolding(poll.Now()) != direct {
 			t.Errorf("with cluster ports: %t, it waits: %t", direct, direct)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/redis/closing"
 	"github.com/homestead-db/homestead/internal/redis/library"
 )
 
@@ -104,11 +105,11 @@ func TestOnlyANodeWithoutSlotsRedirectsAmidARun(t *testing.T) {
 }
 
 func TestAStopLetsIoredisLeaveByItself(t *testing.T) {
-	for s, want := range map[library.Situation]library.Stage{
-		{Leaves: true}: library.Serving,
-		{Leaves: true, AtRest: true, SilentFor: library.HaltTime}: library.Closing,
-		{Leaves: true, LastedFor: library.StuckTime}:              library.Closing,
-		{}: library.Closing,
+	for s, want := range map[closing.Situation]closing.Stage{
+		{Leaves: true}: closing.Serving,
+		{Leaves: true, AtRest: true, SilentFor: closing.HaltTime}: closing.Closing,
+		{Leaves: true, LastedFor: closing.StuckTime}:              closing.Closing,
+		{}: closing.Closing,
 	} {
 		if s.Traits = library.ResendsOnlyUnanswered; s.Stage() != want {
 			t.Errorf("%+v is at stage %d, want %d", s, s.Stage(), want)
@@ -145,7 +146,7 @@ func TestAStopKeepsItsPortOpenForAKeptSlot(t *testing.T) {
 	layout.Shards[0].Primary, layout.Shards[0].Kept = portOf(1, 10), map[topology.Slot]topology.Endpoint{slotB: portOf(3, 10)}
 	r.backend.layout.Store(&layout)
 	go func() { stopped <- r.Shutdown(t.Context()) }()
-	time.Sleep(4 * pollInterval) // in which it would have closed
+	time.Sleep(4 * closing.PollInterval) // in which it would have closed
 	r.dialNamed("ioredis").play("SET b 1 -> OK\nQUIT -> OK")
 	watcher.play(multi("SET b 2") + " -> nil")
 	for _, c := range r.connections() {

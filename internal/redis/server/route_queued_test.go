@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/redis/closing"
 	"github.com/homestead-db/homestead/internal/redis/redirect"
 )
 
@@ -24,7 +25,7 @@ func TestNoWritePassesOneThatIsBehindABarrier(t *testing.T) {
 		return queuesOnly(old.Drain().Redirects, slotC)
 	})
 	after.send("INCR c")
-	time.Sleep(2 * pollInterval) // in which it would have passed
+	time.Sleep(2 * closing.PollInterval) // in which it would have passed
 	b.done(topology.Drained{})
 	before.expect("nil", "nil", "PONG", "1")
 	after.expect("2")

@@ -49,7 +49,7 @@ func (s *Server) admit(accepted net.Conn, resumedAt time.Duration, bySlot bool) 
 	}
 	s.accepted++
 	c := newConn(s, accepted, s.accepted)
-	c.parting.held = s.settling.Load()
+	c.parting.Held = s.ending.Begun()
 	if c.lateness.resumedAt = resumedAt; bySlot {
 		c.routing = new(routing)
 	}

@@ -35,9 +35,9 @@ import (
 	"github.com/homestead-db/homestead/internal/redis/admission"
 	"github.com/homestead-db/homestead/internal/redis/audit"
 	"github.com/homestead-db/homestead/internal/redis/blocking"
+	"github.com/homestead-db/homestead/internal/redis/closing"
 	"github.com/homestead-db/homestead/internal/redis/handshake"
 	"github.com/homestead-db/homestead/internal/redis/keyspace"
-	"github.com/homestead-db/homestead/internal/redis/library"
 	"github.com/homestead-db/homestead/internal/redis/pubsub"
 	"github.com/homestead-db/homestead/internal/redis/script"
 	"github.com/homestead-db/homestead/internal/redis/session"
@@ -160,15 +160,8 @@ type Server struct {
 	longBatches atomic.Int32
 	// lineMoved says that the first in line for the budget has read replies or had its turn, since the patrol last looked.
 	lineMoved atomic.Bool
-	// settling is set once a stop has begun to hold connections, at settlingSince: see parting_together.go.
-	settling      atomic.Bool
-	settlingSince time.Duration
-	// greetedUnrouted says that a cluster client of redis-py may be on the client port, as it came while maps named that.
-	// Otherwise a stop that takes long sets anyKeyPortParts.
-	greetedUnrouted, anyKeyPortParts atomic.Bool
-	// putOff has the digests of some requests: see parting_loads.go.
-	putOff sync.Map
 
+	ending    closing.Stop
 	closing   context.Context // done once that closes the connections that it has held
 	closeHeld context.CancelFunc
 	stopping  context.Context // done once it closes its ports
@@ -276,7 +269,7 @@ func (s *Server) Shutdown(ctx context.Context) error {
 	s.stop()
 	defer s.scheduler.Close()
 	conns := s.connections()
-	s.part(ctx, conns, min(poll.Now(), began+library.StuckTime)) // which leaves time for its last stage
+	s.part(ctx, conns, min(poll.Now(), began+closing.StuckTime)) // which leaves time for its last stage
 	stopped := make(chan struct{})
 	go func() {
 		s.running.Wait()

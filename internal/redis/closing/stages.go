@@ -1,6 +1,10 @@
-package library
+package closing
 
-import "time"
+import (
+	"time"
+
+	"github.com/homestead-db/homestead/internal/redis/library"
+)
 
 // The times by which a stopping node closes a connection.
 const (
@@ -32,7 +36,7 @@ const (
 
 // A Situation is all that decides a connection's stage.
 type Situation struct {
-	Traits Traits
+	Traits library.Traits
 	Wrote  bool
 	// Leaves says that a redirect takes its client away. If it were closed, its unanswered requests would be passed.
 	Leaves bool
@@ -50,10 +54,10 @@ func (s Situation) Stage() Stage {
 	switch {
 	case s.StuckFor >= StuckTime:
 		return CutOff
-	case s.Leaves && s.Traits.Has(ResendsOnlyUnanswered) && s.LastedFor < StuckTime && (!s.AtRest || s.SilentFor < HaltTime):
+	case s.Leaves && s.Traits.Has(library.ResendsOnlyUnanswered) && s.LastedFor < StuckTime && (!s.AtRest || s.SilentFor < HaltTime):
 		return Serving
-	case s.Traits.Has(ResendsOnlyUnanswered),
-		s.Traits.Has(OpensLikeIoredis) && s.LastedFor >= StuckTime && s.UnbatchedFor >= UnbatchedTime, // which never falls silent, if it is
+	case s.Traits.Has(library.ResendsOnlyUnanswered),
+		s.Traits.Has(library.OpensLikeIoredis) && s.LastedFor >= StuckTime && s.UnbatchedFor >= UnbatchedTime, // which never falls silent, if it is
 		!s.Wrote && !s.Running,
 		s.AtRest && s.SilentFor >= HaltTime:
 		return Closing
