@@ -75,7 +75,7 @@ func (c *conn) takeRights(id *identity) {
 		c.end(farewell{"NOAUTH the user " + id.user + " has been removed", readingTime})
 	default:
 		if c.inMulti() && !user.Includes(c.user) {
-			c.tx.obstacle = refusal("NOPERM the user's rights were narrowed during the transaction")
+			c.tx.Obstacle = refusal("NOPERM the user's rights were narrowed during the transaction")
 		}
 		c.user = user
 	}

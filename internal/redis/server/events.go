@@ -11,8 +11,6 @@ import (
 	"github.com/homestead-db/homestead/internal/redis/command"
 )
 
-const errNoSender refusal = "EXECABORT Transaction discarded because HS.SEND needs a sender: add a command with one of its keys, or use HS.DO"
-
 // admitSend checks the command in an HS.SEND, so that a mistake in it stops the transaction. It may rewrite the words.
 func (c *conn) admitSend(args [][]byte, right access.Right) (err error) {
 	if spec := command.Lookup(args[1]); spec != nil && spec.Name != command.SendName {

@@ -13,6 +13,7 @@ import (
 	"github.com/homestead-db/homestead/internal/redis/command"
 	"github.com/homestead-db/homestead/internal/redis/resp"
 	"github.com/homestead-db/homestead/internal/redis/session"
+	"github.com/homestead-db/homestead/internal/redis/txn"
 )
 
 // hsDo runs HS.DO key [SESSION token] [ONCE id] [READ level] [NOWRITE] RUN n word...
@@ -125,7 +126,7 @@ func (c *conn) parseDoCommands(k *call.Call, words [][]byte, right access.Right)
 		case !runsInPartition(spec):
 			return refusalf("ERR '%s' is not allowed inside HS.DO", spec.Name)
 		case !partition.Has(k.Partition, c.keysOf(spec, args)):
-			return errCrossSlot
+			return txn.ErrCrossSlot
 		case spec.Flags&command.Write != 0:
 			k.Kind = call.Write
 		}

@@ -207,7 +207,7 @@ func (c *conn) vet(buf []byte, parseErr error) {
 	case c.inMulti():
 		why = c.leaveOut(why)
 	case name == nil || is(name, "watch"):
-		c.transaction().obstacle = why
+		c.transaction().Obstacle = why
 	case parseErr == nil && spec != nil && spec.Flags&command.Write == 0:
 		why = c.asRefusedRead(why)
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/homestead-db/homestead/internal/redis/closing"
+	"github.com/homestead-db/homestead/internal/redis/txn"
 	"github.com/homestead-db/homestead/internal/sys/poll"
 )
 
@@ -76,7 +77,7 @@ func (c *conn) sight(now time.Duration) closing.Sight {
 
 // awaitKeepers waits for the transactions for whose sake slot maps still name this node.
 func (s *Server) awaitKeepers(ctx context.Context) {
-	began, awaited := poll.Now(), make(map[*conn]*transaction)
+	began, awaited := poll.Now(), make(map[*conn]*txn.Transaction)
 	ended := func(c *conn) bool {
 		c.mu.Lock()
 		defer c.mu.Unlock()

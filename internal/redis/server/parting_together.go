@@ -59,7 +59,7 @@ func (s *Server) closeTogether(ctx context.Context, began time.Duration) {
 			c.stopReading()
 			wait = askingTime
 		} else if c.routing != nil && c.tx != nil && !c.has(library.PinsTransactions) {
-			watching = watching || len(c.tx.watches)+c.tx.capturing > 0
+			watching = watching || c.tx.Watching()
 		}
 		c.mu.Unlock()
 	}

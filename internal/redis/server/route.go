@@ -172,16 +172,16 @@ func (c *conn) route(spec *command.Spec, args [][]byte) error {
 	}
 	name := partition.Of(keys[0])
 	slot, tx := partition.Slot(name), c.tx
-	begun := tx != nil && tx.partition != nil
+	begun := tx != nil && tx.Partition != nil
 	for _, key := range keys[1:] {
 		if other := partition.Of(key); !bytes.Equal(other, name) && partition.Slot(other) != slot {
 			return errCrossSlots
 		}
 	}
-	if begun && tx.open && !bytes.Equal(tx.partition, name) && partition.Slot(tx.partition) != slot {
-		tx.obstacle = errCrossSlots // as in Valkey, it is EXEC that reports this
-		if c.displacesWatch(name) && len(tx.commands) == 0 {
-			tx.obstacle = errLeftOver
+	if begun && tx.Open && !bytes.Equal(tx.Partition, name) && partition.Slot(tx.Partition) != slot {
+		tx.Obstacle = errCrossSlots // as in Valkey, it is EXEC that reports this
+		if c.displacesWatch(name) && len(tx.Commands()) == 0 {
+			tx.Obstacle = errLeftOver
 		}
 	}
 	watches := spec.Name == "watch" && (!begun || c.abandonsWatchFor(keys) || c.mayBeLeftOver(name))
@@ -215,8 +215,8 @@ func (c *conn) routeSlot(slot topology.Slot, name []byte, spec *command.Spec, ar
 	}
 	r, tx, pins := c.routing, c.tx, c.has(library.PinsTransactions)
 	// Other callers' requests may share the connection with a WATCH, and are none of its business.
-	beside := tx != nil && r.keeps && r.kept != slot && !tx.open
-	if watches && pins || !watches && tx != nil && tx.partition != nil && !beside {
+	beside := tx != nil && r.keeps && r.kept != slot && !tx.Open
+	if watches && pins || !watches && tx != nil && tx.Partition != nil && !beside {
 		return nil
 	}
 	if err := c.redirectAgain(slot); err != nil {
@@ -245,7 +245,7 @@ func (c *conn) routeAwaited(slot topology.Slot, watches bool) error {
 	}
 	if r.sentTo != "" {
 		if watches {
-			c.transaction().obstacle = errMovedWatch
+			c.transaction().Obstacle = errMovedWatch
 		}
 		return c.moved(slot, r.sentTo)
 	}
@@ -289,17 +289,17 @@ func (c *conn) routeWatch(slot topology.Slot) error {
 // routeExec takes a transaction without a WATCH for one request, which could change places with another as it is sent again.
 func (c *conn) routeExec() {
 	tx, r := c.tx, c.routing
-	if !c.inMulti() || len(tx.commands) == 0 || tx.partition == nil || tx.obstacle != nil || tx.spoiled || r.keeps || c.has(library.PinsTransactions) {
+	if !c.inMulti() || len(tx.Commands()) == 0 || tx.Partition == nil || tx.Doomed() || r.keeps || c.has(library.PinsTransactions) {
 		return
 	}
-	slot := partition.Slot(tx.partition)
+	slot := partition.Slot(tx.Partition)
 	layout, shard := c.shardLayout(slot)
 	orphaned := shard.Orphaned
 	if c.has(library.ClosesTogether) { // whose one node had every slot
 		orphaned = max(orphaned, layout.Orphaned)
 	}
-	if orphaned > r.orphaned && len(tx.watches)+tx.capturing == 0 {
-		r.orphaned, tx.obstacle = orphaned, errOrphaned
+	if orphaned > r.orphaned && !tx.Watching() {
+		r.orphaned, tx.Obstacle = orphaned, errOrphaned
 		return
 	}
 	if !c.has(library.SendsUnawaited) {
@@ -308,8 +308,8 @@ func (c *conn) routeExec() {
 	if c.output.Places() == 0 {
 		r.tryAt = 0 // its WATCH may be at the primary, if it has since got an old map
 	}
-	if tx.obstacle = c.redirectIfAlone(slot, tx.partition, tx.commands[0], !tx.writes); c.passed() {
-		tx.obstacle = errSkipped
+	if tx.Obstacle = c.redirectIfAlone(slot, tx.Partition, tx.Commands()[0], !tx.Writes()); c.passed() {
+		tx.Obstacle = errSkipped
 	}
 }
 

@@ -7,13 +7,14 @@ import (
 	"github.com/homestead-db/homestead/internal/redis/command"
 	"github.com/homestead-db/homestead/internal/redis/resp"
 	"github.com/homestead-db/homestead/internal/redis/scatter"
+	"github.com/homestead-db/homestead/internal/redis/txn"
 )
 
 // scatter runs a command or a transaction whose keys are in several partitions. Each
 // part is atomic, but they run side by side, and one may fail without the others.
-func (c *conn) scatter(mode command.Mode, commands [][][]byte, asides []aside) error {
+func (c *conn) scatter(mode command.Mode, commands [][][]byte, asides txn.Asides) error {
 	if ok, err := scatter.Splits(commands); !ok {
-		return cmp.Or[error](err, errCrossSlot)
+		return cmp.Or[error](err, txn.ErrCrossSlot)
 	}
 	r := &scatter.Request{Mode: mode, Commands: commands, Budget: c.server.budget, MaxBytes: c.server.limits.fanoutBytes, RefusedRead: c.refusedRead()}
 	waiting := 1 // parts, plus one while more may be started
@@ -27,7 +28,7 @@ func (c *conn) scatter(mode command.Mode, commands [][][]byte, asides []aside) e
 		case mode == command.Single:
 			return r.AppendReplies(out)
 		}
-		return appendWithAsides(out, resp.Value{Len: len(commands), Bytes: r.AppendReplies(nil)}, asides)
+		return asides.Append(out, resp.Value{Len: len(commands), Bytes: r.AppendReplies(nil)})
 	}
 	for begun := false; r.More(); begun = true {
 		if c.throttle(); !r.More() {

@@ -16,6 +16,7 @@ import (
 	"github.com/homestead-db/homestead/internal/redis/library"
 	"github.com/homestead-db/homestead/internal/redis/redirect"
 	"github.com/homestead-db/homestead/internal/redis/session"
+	"github.com/homestead-db/homestead/internal/redis/txn"
 	"github.com/homestead-db/homestead/internal/sys/poll"
 )
 
@@ -34,7 +35,7 @@ const (
 type watching struct {
 	// id is that of the WATCH in the server's ledger, for as long as tx lasts.
 	id uint64
-	tx *transaction
+	tx *txn.Transaction
 	// heardAt is when a request last came while there was one.
 	heardAt atomic.Int64
 	// survey was asked for when surveyedBytes of the input had come, and so serves every transaction in them.
@@ -71,7 +72,7 @@ func (c *conn) announceWatch(keys [][]byte) error {
 	if c.endWatch(); !c.mayPart() || w.id != 0 {
 		return nil
 	}
-	key, first := c.watchKey(c.tx.partition), redirect.Digest(keys)|1
+	key, first := c.watchKey(c.tx.Partition), redirect.Digest(keys)|1
 	w.heardAt.Store(int64(c.input.Arrived))
 	w.id, w.tx = c.server.watches.Open(watches.Watch{
 		Key: key, First: first, Roams: c.routing != nil && c.has(library.ForgetsWatches),
@@ -79,7 +80,7 @@ func (c *conn) announceWatch(keys [][]byte) error {
 		Quiet:     func() time.Duration { return poll.Now() - time.Duration(w.heardAt.Load()) },
 	}), c.tx
 	w.takeDisplaced(key)
-	if c.tx.astray = false; w.id == 0 {
+	if c.tx.Astray = false; w.id == 0 {
 		return errManyWatches
 	}
 	var request watches.Request
@@ -93,9 +94,9 @@ func (c *conn) announceWatch(keys [][]byte) error {
 	case report.Alone && (c.server.options.Self.ID != 0 || report.Unwatched): // a gateway's client has no other door, but no node would note the first
 		return errUnconfirmed
 	case report.Met:
-		c.tx.obstacle = errHalfParted
+		c.tx.Obstacle = errHalfParted
 	case !w.transacted:
-		c.tx.obstacle = cmp.Or(c.tx.obstacle, c.unvouched(report))
+		c.tx.Obstacle = cmp.Or(c.tx.Obstacle, c.unvouched(report))
 	}
 	return nil
 }
@@ -145,7 +146,7 @@ func (c *conn) endWatch() {
 
 // loseWatch is for a connection on which no transaction will follow.
 func (c *conn) loseWatch() {
-	if w := &c.watching; w.id != 0 && w.tx == c.tx && len(w.tx.watches)+w.tx.capturing > 0 {
+	if w := &c.watching; w.id != 0 && w.tx == c.tx && w.tx.Watching() {
 		c.server.watches.Lose(w.id)
 	} else if w.id != 0 {
 		c.server.watches.End(w.id)
@@ -163,7 +164,7 @@ func (c *conn) followWatch(spec *command.Spec) {
 	w.transacted = w.transacted || spec != nil && spec.Name == "exec"
 	switch {
 	case spec == nil || c.inMulti():
-	case spec.Name == "exec" && w.id != 0 && w.tx != c.tx && len(w.tx.watches) > 0: // and so it has not run
+	case spec.Name == "exec" && w.id != 0 && w.tx != c.tx && w.tx.Guarded(): // and so it has not run
 		c.answerWatch(w.id)
 		w.id, w.tx = 0, nil
 	case spec.Name == "quit":
@@ -171,7 +172,7 @@ func (c *conn) followWatch(spec *command.Spec) {
 	case c.routing != nil || !c.mayPart():
 	case spec.Name == "readonly" && c.tx != nil:
 		c.loseWatch()
-		c.tx.astray = true
+		c.tx.Astray = true
 	case spec.Name == "readwrite":
 		w.transacted = false
 	}
@@ -180,14 +181,14 @@ func (c *conn) followWatch(spec *command.Spec) {
 
 // watchWentAstray reports whether the transaction of the open WATCH seems to have gone to another node.
 func (c *conn) watchWentAstray() bool {
-	return c.tx.astray || c.watching.id != 0 && c.server.watches.Claimed(c.watching.id)
+	return c.tx.Astray || c.watching.id != 0 && c.server.watches.Claimed(c.watching.id)
 }
 
 // mayBeLeftOver reports whether there is a WATCH in another slot than a partition's, which its client may have given
 // up. ioredis sends UNWATCH to any node.
 func (c *conn) mayBeLeftOver(name []byte) bool {
 	tx := c.tx
-	return c.routing != nil && c.has(library.ForgetsWatches) && tx != nil && len(tx.watches) > 0 && partition.Slot(tx.partition) != partition.Slot(name)
+	return c.routing != nil && c.has(library.ForgetsWatches) && tx != nil && tx.Guarded() && partition.Slot(tx.Partition) != partition.Slot(name)
 }
 
 // displacesWatch is mayBeLeftOver for a request that ends that WATCH. It may be another caller's, whose transaction must then be refused.
@@ -195,7 +196,7 @@ func (c *conn) displacesWatch(name []byte) bool {
 	if !c.mayBeLeftOver(name) {
 		return false
 	}
-	w, key := &c.watching, c.watchKey(c.tx.partition)
+	w, key := &c.watching, c.watchKey(c.tx.Partition)
 	w.takeDisplaced(key)
 	w.displaced = append(w.displaced[max(0, len(w.displaced)+1-maxDisplaced):], key)
 	return true
@@ -210,13 +211,13 @@ func (w *watching) takeDisplaced(key watches.Key) (found bool) {
 }
 
 // seekWatch precedes a transaction, and returns an error if that may have been parted from its WATCH.
-func (c *conn) seekWatch(tx *transaction) (err error) {
+func (c *conn) seekWatch(tx *txn.Transaction) (err error) {
 	w, r := &c.watching, c.routing
 	first := !w.transacted
-	if !c.mayPart() || len(tx.watches) > 0 || r == nil && !first {
+	if !c.mayPart() || tx.Guarded() || r == nil && !first {
 		return nil
 	}
-	key := c.watchKey(tx.partition)
+	key := c.watchKey(tx.Partition)
 	if w.takeDisplaced(key) {
 		return errParted
 	}
