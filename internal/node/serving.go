@@ -86,7 +86,9 @@ func (n *node) probe() status.Probe {
 		if !n.host.Directory().Membership().Present().Has(home) {
 			continue
 		}
-		probing.Go(func() { failed[home], _ = n.probeShards(new(status.Node), call.BoundedRead, home, cluster.Map().Shards()) })
+		probing.Go(func() {
+			failed[home], _ = n.probeShards(new(status.Node), call.BoundedRead, home, cluster.Map().Shards())
+		})
 	}
 	probing.Wait()
 	p := status.Probe{Region: cluster.Regions[n.self.Region], Answered: map[string]int{}}

@@ -21,9 +21,10 @@ const (
 	// the units that memory is budgeted in.
 	initialCopyBytes, copyChunks     = 32 << 10, 4
 	initialFetchBytes, windowBatches = 64 << 10, 16
-	// FetchBatches is the most that one fetch may bring as its share of the window. One for a lane that is written
-	// faster than that may bring up to MostFetchBytes, while the link has room to spare.
-	FetchBatches, MostFetchBytes = 4, 8 << 20
+	// FetchBatches is the most that one fetch may bring as its share of the window.
+	FetchBatches = 4
+	// MostFetchBytes takes its place for a lane that is written faster than that, while the link has room to spare.
+	MostFetchBytes = 8 << 20
 
 	// A copy is brief if it ends within briefTime, never fills the link, and its last answer is within briefQueue of the
 	// link's round trip. It was then held back by round trips, and not by the link. Each earns one more turn, up to maxTurns.
