@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -11,6 +12,8 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
+	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/lab/dev/devtest"
 	"github.com/homestead-db/homestead/internal/redis/resp"
 )
 
@@ -83,7 +86,7 @@ func TestSubscribersHearEachWriteOnceThroughFaults(t *testing.T) {
 	publish()
 
 	w.fault("cut", euNorth)
-	if got, err := byName(); err != io.EOF { //nolint:errorlint // it is never wrapped
+	if got, err := byName(); !errors.Is(err, io.EOF) {
 		t.Errorf("a subscriber in a region that is cut off got %q and %v", got, err)
 	}
 }
@@ -129,5 +132,42 @@ func TestAClusterClientUsesShardChannels(t *testing.T) {
 			t.Fatal(m, err)
 		}
 		w.must(subscription.Close())
+	}
+}
+
+func TestASplitClosesASubscriberBeforeItSkipsAMessage(t *testing.T) {
+	o := twoRegions()
+	o.Shards = 1
+	w := startWith(t, o)
+	channel := keysIn((&topology.Cluster{Shards: 1}).MapAfter(1, func(topology.Shard) bool { return true }), usWest)[1]
+	w.makeRoom(2)
+	_, next := w.subscribe(w.addr(usEast), "SUBSCRIBE", channel)
+	sent := 0
+	stop := w.keep(1, func() {
+		if w.do(usWest, "HS.DO", channel, "ONCE", sent, "RUN", 3, "PUBLISH", channel, sent).Err() == nil {
+			sent++
+		}
+	})
+	if got, err := next(); got != "0" {
+		t.Fatalf("the first message is %q, %v", got, err)
+	}
+	w.expectTool(true, "The cluster has 2 shards.", "shards", "split", "--addr", w.addr(usEast), "--to", "2")
+	stop()
+	for want := 1; ; want++ {
+		if got, err := next(); errors.Is(err, io.EOF) {
+			break
+		} else if got != fmt.Sprint(want) {
+			t.Fatalf("got %q and %v, want %d", got, err, want)
+		}
+	}
+	gateway, err := w.cluster.StartGateway(t.Context(), usEast, devtest.Binary(t))
+	w.must(err)
+	defer func() { w.must(gateway.Stop()) }()
+	w.eventually("the gateway to learn of the split", func() error { return w.connect(gateway.Addr).Exists(t.Context(), channel).Err() })
+	_, next = w.subscribe(gateway.Addr, "SUBSCRIBE", channel)
+	w.surely(usWest, "PUBLISH", channel, "after")
+	for got := ""; got != "after"; {
+		got, err = next()
+		w.must(err)
 	}
 }

@@ -164,6 +164,19 @@ func keysIn(shape topology.ShardMap, home string) []string {
 	return keys
 }
 
+// makeRoom has the nodes start again, as a split would.
+func (w world) makeRoom(shards int) {
+	for _, n := range w.cluster.Nodes {
+		w.eventually(n.Name+" to have room", func() error {
+			if reply, _ := w.do(n.Name, "HS.ADMIN", "SHARDS").Text(); !strings.Contains(reply, fmt.Sprint(`"room":`, shards)) {
+				return fmt.Errorf("%s (%w)", reply, w.do(n.Name, "HS.ADMIN", "MAKE-ROOM", shards).Err())
+			}
+			return nil
+		})
+	}
+	w.awaitReady()
+}
+
 // All of it begins on one shard, whose followers have their history in a bucket, and ends on four.
 func TestWhatClientsHaveUnderWayOutlivesTwoSplits(t *testing.T) {
 	takeRoom(t)
@@ -208,15 +221,7 @@ func TestWhatClientsHaveUnderWayOutlivesTwoSplits(t *testing.T) {
 	w.expectTool(true, "The cluster has 2 shards.", append(split, "2")...)
 
 	// Connections do not outlast the restarts, so the rest begins between those and the order.
-	for _, n := range w.cluster.Nodes {
-		w.eventually(n.Name+" to have room", func() error {
-			if reply, _ := w.do(n.Name, "HS.ADMIN", "SHARDS").Text(); !strings.Contains(reply, `"room":4`) {
-				return fmt.Errorf("%s (%w)", reply, w.do(n.Name, "HS.ADMIN", "MAKE-ROOM", 4).Err())
-			}
-			return nil
-		})
-	}
-	w.awaitReady()
+	w.makeRoom(4)
 	var blocked sync.WaitGroup
 	watching := map[string]*redis.Conn{}
 	for _, tag := range tags {

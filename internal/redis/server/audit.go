@@ -58,7 +58,7 @@ func (c *conn) begin(r audit.Record) (err error) {
 // queries change nothing. They are answered even if their record cannot be synced, so that an operator can find out why.
 var queries = []string{
 	"HS.ADMIN STATUS", "HS.ADMIN NODES", "HS.ADMIN TOP", "HS.ADMIN PROBE", "HS.ADMIN REGION", "HS.ADMIN REGIONS", "HS.ADMIN DIGEST",
-	"HS.ADMIN REPLICAS", "HS.FEED LIST", "HS.FEED INFO", "HS.FENCE", "HS.FENCE LEFTOVERS", "SLOWLOG GET", "SLOWLOG LEN", "CLIENT LIST",
+	"HS.ADMIN REPLICAS", "HS.ADMIN SHARDS", "HS.FEED LIST", "HS.FEED INFO", "HS.FENCE", "HS.FENCE LEFTOVERS", "SLOWLOG GET", "SLOWLOG LEN", "CLIENT LIST",
 }
 
 // operate runs an operator's command between its records.
