@@ -16,7 +16,7 @@ A follower checks an entry's effects, and copies their records to a list. A work
 
 | Rejected, without being built | Why |
 |---|---|
-| Move a follower's whole turn to another thread | Its cell would need a lock, and [a trial](../measurements/speed.md) cost 4 to 7% more CPU. |
+| Move a follower's whole turn to another thread | Its cell would need a lock, and a trial cost 4 to 7% more CPU. |
 | Keep the backlog until the checkpoint, and apply and save each slot in one visit | A new leader would have five times as much to do, and orders and `ONCE` ids a second way into their files. |
 | Point into the log's buffers, and copy nothing | A compressed entry has none that lasts, and the copy is a sixth of what is left on the reactor. |
 | One member builds files for all three | [It was measured](saving.md#who-saves) at under 5% of a node, and nothing in these profiles changes that. |
