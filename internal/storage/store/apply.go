@@ -149,8 +149,9 @@ func (a *applier) flush() {
 	for i := range upcoming {
 		w := &upcoming[i]
 		w.slot.Read(&reader)
-		if reader.ExpectPlace(batch, w.name.Hash); w.last && w.slot.tail != nil {
-			prefetch.Value(batch, w.slot.tail)
+		reader.ExpectPlace(batch, w.name.Hash)
+		if tail := w.slot.tail.Load(); w.last && tail != nil {
+			prefetch.Value(batch, tail)
 		}
 	}
 	batch.Load()
@@ -214,6 +215,9 @@ func (a *applier) end() {
 		s.active.sort(Members)
 	}
 	room := s.active.entries[:cap(s.active.entries)]
-	a.held, s.account, s.tail = nil, nil, &room[min(len(s.active.entries), len(room)-1)]
+	if tail := &room[min(len(s.active.entries), len(room)-1)]; tail != s.tail.Load() {
+		s.tail.Store(tail)
+	}
+	a.held, s.account = nil, nil
 	s.Unlock()
 }
