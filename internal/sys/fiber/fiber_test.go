@@ -232,3 +232,23 @@ func TestTasksThatKeepBeingLeftBehindGetLongerPasses(t *testing.T) {
 		t.Errorf("%d tasks took %d passes", tasks, len(passes))
 	}
 }
+
+func TestOnlySoManyTasksBeginToWaitInAPass(t *testing.T) {
+	s := start(t)
+	q, begun, counts := s.queues[0], 0, make(chan int)
+	q.loop.Post(func() {
+		q.behindSince = 1 // so that it has the longest pass
+		for range 4 * waitsPerPass {
+			var task *Task
+			task = s.NewTask(func() {
+				begun++
+				task.Suspend()
+			})
+			task.Start()
+		}
+		q.loop.Post(func() { counts <- begun })
+	})
+	if got := <-counts; got == 0 || got > waitsPerPass {
+		t.Errorf("%d began before the loop's next pass", got)
+	}
+}

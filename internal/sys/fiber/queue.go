@@ -12,6 +12,10 @@ import (
 // idleCoroutines are kept by a queue for the next tasks.
 const idleCoroutines = 256
 
+// waitsPerPass tasks may begin to wait in one pass. What they wait for mostly starts with the reactor's next turn,
+// and each holds a stack and buffers until then.
+const waitsPerPass = idleCoroutines / 4
+
 // A Queue has the tasks that wait for one reactor.
 type Queue struct {
 	loop      *poll.Loop
@@ -56,10 +60,13 @@ func (q *Queue) work() {
 	if q.behindSince == 0 {
 		q.behindSince = now
 	}
-	for ends := now + min(max(passTime, (now-q.behindSince)/2), longestPass); t != nil; t = q.take(now < ends) {
-		began := now
+	ends := now + min(max(passTime, (now-q.behindSince)/2), longestPass)
+	for waits := 0; t != nil; t = q.take(now < ends && waits < waitsPerPass) {
+		began, midway := now, t.midway()
 		if done := t.resume(true, began+turnTime); done != nil {
 			q.keep(done)
+		} else if !midway {
+			waits++
 		}
 		now = poll.Now()
 		t.group.spent.Add(int64(now - began))

@@ -85,13 +85,16 @@ func (t *Task) LeaveLoop() {
 	}
 }
 
+// midway reports whether the function is suspended.
+func (t *Task) midway() bool { return t.coroutine != nil && t.coroutine.run != nil }
+
 // resume takes a turn. If the function returns in it, so does its coroutine.
 func (t *Task) resume(onLoop bool, ends time.Duration) (done *coroutine) {
 	t.state.Store(busy)
 	if t.coroutine == nil {
 		t.coroutine = newCoroutine()
 	}
-	midway := t.coroutine.run != nil
+	midway := t.midway()
 	t.coroutine.run, t.onLoop, t.turnEnds = t.run, onLoop, ends
 	if returned, _ := t.coroutine.next(); returned {
 		if t.coroutine.run = nil; midway {
