@@ -58,6 +58,7 @@ func (n *node) startCoordinator() (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	running.Go(func() { every(ctx, measureInterval, s.measure) })
+	running.Go(func() { every(ctx, measureInterval, n.frontier.advance) })
 	running.Go(func() { every(ctx, tendInterval, s.tend) })
 	running.Go(func() { every(ctx, tendInterval, n.store.Scrub) })
 	running.Go(func() { every(ctx, tendInterval, n.store.TendMemory) })

@@ -8,6 +8,8 @@ import (
 	"syscall"
 	"testing"
 	"unsafe"
+
+	"golang.org/x/sys/unix"
 )
 
 // advised reports whether the kernel has been asked for huge pages at an address.
@@ -57,5 +59,31 @@ func TestLaterAllocationsComeFromThePreparedHeap(t *testing.T) {
 		if !advised(t, uintptr(unsafe.Pointer(&blocks[i][0]))) {
 			t.Fatalf("megabyte %d is on small pages", i)
 		}
+	}
+}
+
+func resident(memory []byte) bool {
+	var state byte
+	_, _, errno := unix.Syscall(unix.SYS_MINCORE, uintptr(unsafe.Pointer(&memory[0])), 1, uintptr(unsafe.Pointer(&state)))
+	return errno == 0 && state&1 != 0
+}
+
+func TestPopulatingProvidesOnlyItsPagesAndChangesNone(t *testing.T) {
+	memory, err := Map(8 * pageBytes)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if unix.Madvise(memory[:1], unix.MADV_POPULATE_WRITE) != nil {
+		t.Skip("this kernel cannot populate")
+	}
+	memory[3*pageBytes] = 7
+	Stretch{uintptr(unsafe.Pointer(&memory[0])), 6 * pageBytes}.Populate(2*pageBytes+1, 100*pageBytes)
+	for page := 1; page < 8; page++ {
+		if got := resident(memory[page*pageBytes:]); got != (page >= 2 && page < 6) {
+			t.Errorf("page %d is resident: %v", page, got)
+		}
+	}
+	if memory[3*pageBytes] != 7 {
+		t.Error("a page has lost its content")
 	}
 }
