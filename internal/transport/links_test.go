@@ -2,8 +2,11 @@ package transport
 
 import (
 	"path/filepath"
+	"strconv"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/sys/alarm"
@@ -143,4 +146,30 @@ func BenchmarkDelayLine(b *testing.B) {
 		late += to.next(b).at.Sub(at) - delay
 	}
 	b.ReportMetric(float64(late.Microseconds())/float64(len(sent)), "µs-late")
+}
+
+// BenchmarkLossyLink reports what both ends spend on a frame that is repeated, at 500 a second.
+func BenchmarkLossyLink(b *testing.B) {
+	for _, size := range []int{200, 20_000} {
+		b.Run(strconv.Itoa(size), func(b *testing.B) {
+			n := &testNetwork{t: b}
+			n.emulate().Between(0, 1).Shape(30*time.Millisecond, 1500*time.Microsecond, 0.005)
+			from, to := n.start(1), n.start(11)
+			pace, frame := must(alarm.New()), make([]byte, size)
+			defer pace.Close()
+			var before, after unix.Rusage
+			_ = unix.Getrusage(unix.RUSAGE_SELF, &before)
+			for b.Loop() {
+				from.Send(11, Writes, frame)
+				pace.Set(2 * time.Millisecond)
+				for pace.Wait(); len(to.frames) > 0; {
+					<-to.frames
+				}
+			}
+			_ = unix.Getrusage(unix.RUSAGE_SELF, &after)
+			spent := after.Utime.Nano() + after.Stime.Nano() - before.Utime.Nano() - before.Stime.Nano()
+			b.ReportMetric(float64(spent)/1e3/float64(b.N), "µs-cpu/op")
+			b.ReportMetric(float64(after.Nvcsw-before.Nvcsw)/float64(b.N), "sleeps/op")
+		})
+	}
 }
