@@ -8,7 +8,7 @@ A leader that serves clearly worse than another member would hands its cell over
 
 | Cause | Means | Takes |
 |---|---|---|
-| `it reaches fewer regions` | Another member gets answers from more regions, without a relay, or hears a region's leader that this one does not. | About half a second. A busy node takes a second more, and an overloaded one 3 s more. A region that has just returned counts only once its cell is up, and after 1 to 3 s. |
+| `it reaches fewer regions` | Another member gets answers from more regions, without a relay, or hears a region's leader that this one does not. | About half a second, or nearly a second if it still reaches some region. A busy node takes a second more, and an overloaded one 3 s more. A region that has just returned counts only once its cell is up, and after 1 to 3 s. |
 | `it is slow` | A call would wait for its processor and its disk twice as long as for the other's, and 40 ms more. Time in which the process was working does not count. The disk is timed by its syncs and by its reads, of which every node makes at least one a second. A clock that keeps jumping counts too. The other must be idle and warm. | Up to 3 s |
 | `it is starved of processor time` | A call would wait over 5 ms on average because the process is not allowed to run, as under a CPU quota, and over twice as long as for the other. | About 3 s |
 | `it lacks entries that are kept for other regions` | It was rebuilt while two regions were away. | About a quarter of a second |

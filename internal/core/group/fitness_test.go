@@ -12,8 +12,11 @@ import (
 
 func TestABusyLeadersLateProbesDoNotPassForACut(t *testing.T) {
 	const began = time.Minute
-	for own, want := range map[health.Fitness]time.Duration{{}: verdictTime, {Busy: true}: timing.LaneLease, {Busy: true, Strained: true}: timing.Steady} {
-		own.Reached, own.Reachable = 2, 2
+	for own, want := range map[health.Fitness]time.Duration{
+		{}: verdictTime, {Reachable: 2}: timing.Silence,
+		{Reachable: 2, Busy: true}: timing.LaneLease, {Reachable: 2, Busy: true, Strained: true}: timing.Steady,
+	} {
+		own.Reached = own.Reachable
 		g, p := &Group{machine: idleMachine{}, leader: &leader{reach: health.Reach{LostAt: began}}}, &peer{fitness: health.Fitness{Reached: 3, Reachable: 3}}
 		now := began
 		for p.heardAt = now; g.ailment(own, p, now) == "" && now < 2*began; p.heardAt = now {

@@ -60,6 +60,22 @@ func TestALossyLinkRefusesNothing(t *testing.T) {
 	})
 }
 
+// A lossy link has such gaps all the time, and a former leader cannot repeat the calls that are stuck in one.
+func TestAGapThatLettersGoAroundMovesNoLead(t *testing.T) {
+	t.Parallel()
+	play(t, func(w *world) {
+		leader := w.leader(usWest)
+		mend := w.cut([]*process{leader}, bothWays, w.nodesIn(usEast))
+		w.run(600 * millisecond)
+		mend()
+		w.expect(w.leader(usWest) == leader, "the lead has moved")
+		w.run(4 * second) // until the region no longer counts as just back
+		defer w.cut([]*process{leader}, bothWays, w.nodesIn(usEast))()
+		w.run(second)
+		w.expect(w.leader(usWest) != leader, "the lead has stayed behind a cut")
+	})
+}
+
 func TestAStalledLinkIsUsedIfThereIsNoWayAround(t *testing.T) {
 	t.Parallel()
 	l := referenceLayout()

@@ -1,9 +1,11 @@
-# A link that turns lossy can fail a visitor's write
+# A link that turns lossy failed a visitor's write
 
-**Open. Found by** the simulation, when [dated generations](../folders/old-folder-outranks-a-new-history.md) changed what its seeds draw.
+**Found by** the simulation, when [dated generations](../folders/old-folder-outranks-a-new-history.md) changed what its seeds draw. When a link began to lose a quarter of its packets, a forwarded write in the first two seconds could be refused, or end in `UNKNOWN`. `TestALossyLinkRefusesNothing` passed only by its seeds: 3 of 30 failed on v0.7.0, and 3 of 80 later.
 
-When a link begins to lose a quarter of its packets, a forwarded write in the first two seconds can fail, as with `UNKNOWN`. `TestALossyLinkRefusesNothing` demands that none does, and passes only by its seeds: v0.7.0 fails it in 3 of 30.
+**Cause.** In all three of the later runs a leader handed over, as "it reaches fewer regions". Every connection over such a link has gaps. It was enough for the leader's probes to be in one while a follower's were answered for 50 ms. A former leader cannot repeat its forwarded calls through a third region, so those that were stuck in the link stayed there until their time was up.
 
-In the one run that was read, both regions' leaders handed over within 0.3 s of each other, each as "it reaches fewer regions". The writes that were then under way all ended in `UNKNOWN`. No fix has been tried.
+**Fix.** A leader that still reaches some region waits 350 ms for that verdict, as its letters go around meanwhile. None of 300 seeds then failed. That makes the accident rare, not impossible: a follower can be lucky for seven probes in a row.
 
-**Test.** None. A later search of dated seeds, cut short after three minutes on busy cores, did not meet it again. Seed 0 meets it at the commit "Draw the size of a checkpoint as before, and scale it for memory".
+**Cost.** A leader that really is cut off from one region hands over after 0.9 s, not 0.5, and its writes take the longer way until then. One that reaches no region is as quick as before.
+
+**Test.** `TestAGapThatLettersGoAroundMovesNoLead`.
