@@ -30,7 +30,7 @@ An old script, on links of 20 kB/s, failed after this change by 0.9 s in 30. It 
 
 With 100 ms syncs in all of us-east, us-west's writes took up to 209 ms in the simulation, and a dead us-east costs 135. The next region was asked only while a batch was overdue, and each acknowledgement ended that.
 
-To keep asking after every late batch would add rounds in just the overload that makes all batches late. So the next region stays in use only if it has confirmed an entry *first*, and then for 5 s. Under overload it never does. Writes now take under 140 ms.
+To keep asking after every late batch would add rounds in just the overload that makes all batches late. So the next region stays in use only if it has confirmed an entry *first*, and then for 5 s. Writes now take under 140 ms. I had thought that under overload it never does, [which was wrong](cost-of-a-frame.md#overload-multiplied-the-frames).
 
 ## The tail on machines that stall
 
