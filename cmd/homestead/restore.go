@@ -53,7 +53,7 @@ A user who has been erased since the moment is never restored.`,
 	addBreakSendsFlag(cmd, &o.BreakSends)
 	flags.IntVar(&o.Parallel, "parallel", backup.DefaultParallel, "the `number` of the backup's shards to restore at once")
 	flags.StringVar(&shards, "shards", "", "restore only this `range` of the backup's shards, so that machines can share a whole restore")
-	flags.StringVar(&o.Scratch, "scratch", "", "the `folder` for sorting long logs (default $TMPDIR)")
+	flags.StringVar(&o.Scratch, "scratch", "", "the `folder` for sorting long logs and large users (default $TMPDIR)")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
 		if o.At, err = parseMoment(at); err != nil {
 			return err

@@ -13,7 +13,7 @@ The *mover* runs where one fixed lane of the parent is owned. Each of its steps 
 | Step | Stored in | What makes a repeat harmless |
 |---|---|---|
 | Start the child empty | The parent, afterwards | It is never done again once that is stored |
-| Copy a snapshot, and then entries | The child, with the effects | Each names the serial number that it follows |
+| Copy a snapshot, and then entries | The child, with the effects | Each names the serial number that it follows, so up to 16 can be under way |
 | Close the range | Each of the parent's lanes | It only rises |
 | Name the end of the copy, as a handoff is named | Each of the child's lanes | It changes no data. The child then stores that it is done. |
 | Open, 1.24 s after the last close | The child | The serial number |
@@ -37,13 +37,17 @@ Only the chosen ones were built.
 | Sessions | A call is tied to the shard whose positions it carries, and the wait makes older tokens moot | Translating positions needs a table for ever. Without the tie, a map that changes in mid-call gives `BADTOKEN`. |
 | Requests during the switch | Refused | Holding them would hide most of the 1.5 s, but fills the windows that the parent's other half needs, and a session's call would have to be opened again |
 | Who deletes the old copy? | The mover's lane | Each lane deleting its own must give up headers in two steps, with a handoff for every user |
+| Where does a backup keep the dates? | In each end of a log | The first design had two objects of their own for each split. No other object named them, so the loss of one would have passed for a backup without that split. |
+| How many shards copy at once? | Those with fewer than four unfilled ones before them, by the map that every process has | A limit for each node lets a large cluster copy everything at once. A chain, in which each waits for one other, stalls behind any that is stuck. |
+| A lead moves during the copy | The former leader finishes its snapshot, and the next mover waits while steps are being taken | Going on from another node's snapshot needs the copy to go by ranges of slots, and history comes in the order of its files |
+| A connection's branches | One for each of the finest ranges that the process has room for | By shard, a connection would forget what it had seen as its slot moved. Inheriting the parent's would end every new session once the parent alone had lost data. |
 | Two orders at once | A split claims its number among the orders about regions | That also lets `HS.FEED` find out that it has missed some shards |
 
 **Merges** assume that only a partition's own lane writes it, and the mover's lane breaks that twice. Forbidding merges meanwhile could leave a cell with no way to catch up. Instead a partition counts as the mover lane's while either copy of the child is unfilled, and once both copies of the parent have its lane's close. Each side can tell that from its own records and the other's positions.
 
-**Backups** take a range from the child if that was open at the moment, and otherwise from the parent. Two small objects hold the dates. A child can be read only once it has the whole snapshot, as a snapshot's pieces mix partitions and a backup's log must not. If the backup began only at the opening, the moments until its first copy would be lost. So the mover waits for it.
+**Backups** take a range from the child if that was open at the moment, and otherwise from the parent. Every end of a shard's log has the dates, so a log that has passed a close names the shard that the moment needs too. A child can be read only once it has the whole snapshot, as a snapshot's pieces mix partitions and a backup's log must not. If the backup began only at the opening, the moments until its first copy would be lost. So the mover waits for it.
 
-**Erasures** in the child never reach the parent's files. So the parent voids the replies of the `ONCE` ids that it gave away, which it cannot delete, and then purges as after an erasure.
+**Erasures** in the child never reach the parent's files. So the parent voids the replies of the `ONCE` ids that it gave away, which it cannot delete, and then purges as after an erasure. A receiver lists its senders by their founding shards, and its erasure purges every shard that came from those. Listing the present shard would go wrong whenever a split copied an outbox after the delivery. The child also purges once, for senders that were not listed because they shared the receiver's shard.
 
 A child's lanes begin at low epochs and positions. So `HS.HOME` counts each split as a move in the epoch, and the date of a `WATCH` names the split.
 
@@ -54,6 +58,12 @@ A child's lanes begin at low epochs and positions. So `HS.HOME` counts each spli
 - The simulated operator followed the status's advice, and ran `start-empty` on new shards. That dates a loss of data, which gives feeds a gap and refuses older tokens. A shard that is not open no longer gives that advice.
 - The purge was first ordered by a tombstone that was put and deleted in one entry. `operator/shards_double.py` then found erased users' `ONCE` replies in the parents' files. Only a tombstone that a checkpoint saves makes a purge due.
 - The audit of key counts failed once, between two lanes' closes. Nobody can be told the count then, so it now passes over that state.
+
+## What went wrong as it was brought up to format 8
+
+- **Sends were lost,** in 2 of 121 seeds with a market. The lanes close one after another. After the first close, a courier's scans left the moving slots out, but it still heard of new sends from them, and the receiver then passed over the earlier ones. The first design had that flaw only if a scan happened to fall there. Starting a new courier at the close, for the sake of its list of fences, made it common. A courier now has one range for both. Without that, `TestNoSendOvertakesOneWhoseSlotIsClosing` loses 440 of one user's 518 sends.
+- A parent that was started empty could be backed up before it knew of its child again, and that backup would have lacked half of the users with no error. This was only argued. Its stream now waits for the child's answer. The first try held up its own mover too, so a parent with two children never finished.
+- One script counted on the generations that `start-empty` had in the first design. Generations now follow the date instead, so it runs only with one.
 
 ## What a second reading found
 
@@ -86,18 +96,30 @@ All nodes ran on three cores of one busy host. `verify` checked every answer, an
 | `operator/shards_double.py --control`: three regions with TLS, 3 shards to 6 to 12 | 1.71 s | |
 | The same twice, with a node killed every 3 s of each move | 3.13 s and 1.34 s | |
 
-Of the 13 s, 4.5 were the wait for the backup, and 4 the time for which the parent keeps its copy. In the run with 30 MB, keys that did not move went up to 0.7 s without a write, against 0.24 s in the small one. Nothing larger has been split.
+Of the 13 s, 4.5 were the wait for the backup, and 4 the time for which the parent keeps its copy. In the run with 30 MB, keys that did not move went up to 0.7 s without a write, against 0.24 s in the small one. Those runs took one step at a time.
+
+With a window of steps, one shard of values of 5.7 KB was split in four regions at their distances. Its twelve nodes shared 20 cores of a busy host, with folders in memory. Eight clients each made one write at a time, half of them to keys that moved. Each row is one run.
+
+| Shard | Copy | Deleting | Longest wait of a key that moved | Of one that stayed |
+|---|--:|--:|--:|--:|
+| 430 MB | 6.5 s, or 33 MB/s | 7.7 s | 1.56 s | 174 ms |
+| 860 MB | 10.4 s, or 41 MB/s | 11.2 s | 1.55 s | 144 ms |
+
+The rates are of the half that moves. One step for each round trip cannot pass 8.7 MB/s. The aim was 100 MB/s, and no wait over 1.5 s, and both are missed. In the first run the mover spent 3.7 of the 6.5 s in reads, which it makes one at a time and of both halves. A step took about 200 ms, so the window allowed 40 MB/s. The wait is the staleness bound and four round trips. The shop's load was not tried.
 
 A plain read has one more comparison, and a write three. A read with a token that another node answers is a byte longer. That has not been timed.
 
-Over 200 further seeds that all split found no loss and no wrong answer.
+SEEDS
 
 ## What is left
 
 - In a shard that has ever lost data, a replica that restarts after the order refuses the moving half until the child has started. It cannot tell [which came first](../bugs/folders/splits-after-a-loss.md#the-second-fix).
-- A snapshot that is interrupted starts again, so a large shard needs its leader to stay for the copy. Resuming needs snapshots that can be read by slot, and history comes in the order of its files.
-- One step is under way at a time, so a range that is written faster than about 8 MB a second never catches up. It is then never closed either.
-- All shards copy at once, and so need half of the data's room again. Deleting reads the parent's whole snapshot, values too.
+- The copy of a shard starts again if the node that reads its snapshot dies. Resuming needs snapshots that can be read by slot, which would also spare the copy and the deletion from reading the half that stays.
+- The command asks for room for half of all data, though only a few shards are copied at once.
+- Nodes restart to make room, so clients' connections are closed once.
+- An export or a single backup fails while any new shard has yet to be copied, though its moment may not need that shard.
+- Six of 16,000 seeds of all kinds stalled in the tree that first had splits, and none has been traced.
+- With a market, seed 177 of d23c832f stalls a cell's move. The parent had lost data on an order, the log of its pump on duty did not go back far enough, and the stored progress crept on by an entry every few seconds. So the feeds neither caught up nor declared a gap. What moved it has not been traced, and may have nothing to do with the split.
 - If every log is lost after the close, the copy starts again with the range closed.
 - `start-empty` in the second before a child starts dates a loss of data, though there was none. Older tokens then get `BADTOKEN` there.
 - A gateway of a cluster that has been split starts twice, as it has no disk to remember that on.

@@ -290,3 +290,28 @@ func TestRestoringOneUserKeepsTheTotalOfTheirSends(t *testing.T) {
 	w.awaitText("0", func() string { return fmt.Sprint(w.do(usWest, "DBSIZE").Val()) })
 	w.expectTool(false, "has been in use", "restore", "--from", url, "--addr", w.addrIn(usWest))
 }
+
+func TestAUserWhoIsReadInPartsIsRestoredWhole(t *testing.T) {
+	options, url := dev.Options{Shards: 1, Workload: twoNearRegions()}, buckettest.Folder(t)
+	old, w := startWith(t, options), open(t, devtest.Start(t, options).ManifestPath())
+	const orders, fields = 5000, 20_000
+	order := strings.Repeat("x", 4000)
+	old.load(usWest, orders, 100, func(i int) []any { return []any{"SET", fmt.Sprint("order:{seller}", i), order} })
+	old.load(usWest, fields, 1000, func(i int) []any { return []any{"HSET", "stock:{seller}", i, i} })
+	old.surely(usWest, "HS.MOVE", "{seller}", usEast, "PIN")
+	create := []string{"backup", "create", "--no-encrypt", "--to", url, "--addr", old.addrIn(usWest)}
+	old.expectTool(true, "has every write", create...)
+	old.surely(usWest, "DEL", "order:{seller}0")
+	old.surely(usWest, "SETRANGE", "order:{seller}1", 0, "paid")
+	old.surely(usWest, "HDEL", "stock:{seller}", 0)
+	old.expectTool(true, "has every write", create...)
+
+	w.expectTool(true, fmt.Sprintf("Restored %d keys of 1 partition", orders), "restore", "--from", url, "--addr", w.addrIn(usWest))
+	got := w.strongly(usWest, "{seller}", []any{"EXISTS", "order:{seller}0"}, []any{"GETRANGE", "order:{seller}1", 0, 4}, []any{"HLEN", "stock:{seller}"})
+	if size := w.at(usWest).DBSize(t.Context()).Val(); got != fmt.Sprintf("[0 paidx %d]", fields-1) || size != orders {
+		t.Errorf("the seller reads %s, and the cluster has %v keys", got, size)
+	}
+	if err := w.do(usWest, "HS.MOVE", "{seller}", usWest, "KEEPPIN").Err(); !hasCode(err, "PINNED") {
+		t.Errorf("moving the seller gives %v", err)
+	}
+}

@@ -295,3 +295,9 @@ func TestWhatClientsHaveUnderWayOutlivesTwoSplits(t *testing.T) {
 	w.awaitReady()
 	w.expectInvoices(added, usWest, usEast)
 }
+
+func TestASplitIsRefusedDuringAWholeRestore(t *testing.T) {
+	w := startWith(t, dev.Options{Shards: 1, Workload: twoNearRegions()})
+	w.surely(usWest, "HS.FENCE", "ON", 0)
+	w.expectTool(false, "is being restored", "shards", "split", "--addr", w.addrIn(usWest))
+}

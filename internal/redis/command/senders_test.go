@@ -44,6 +44,21 @@ func TestErasingAReceiverHasItsSendersShardPurge(t *testing.T) {
 	expectPurge(false, "once a later send is settled")
 }
 
+func TestErasingAReceiverPurgesEveryShardThatCameFromItsSenders(t *testing.T) {
+	sender, receiver, cluster := newHome(t), newReceiver(t), (&topology.Cluster{Shards: 1}).WithRoom(2)
+	receiver.env.Topology = cluster
+	sender.expect(program(Atomic, "hs.send set {q} secret"), "*1 +OK")
+	receiver.deliverAll(sender.outbox())
+	receiver.check("hs.erase {q}", ":1")
+	purged := map[int]bool{}
+	for _, notice := range receiver.outbox() {
+		purged[cluster.RangeOf(partition.Slot(notice.To))] = true
+	}
+	if len(purged) != cluster.MaxShards() {
+		t.Errorf("the erasure reaches the ranges %v", purged)
+	}
+}
+
 func TestErasingAReceiverPurgesASendThatWasRestoredAfterItHadRun(t *testing.T) {
 	sender, receiver := newHome(t), newReceiver(t)
 	sender.expect(program(Atomic, "hs.send set {q} secret"), "*1 +OK")
