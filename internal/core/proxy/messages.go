@@ -79,11 +79,15 @@ func (*Reads) Fresh() wire.Value { return decoded.Get().(*Reads) }
 
 // Release ends the use of a message that was decoded.
 func (m *Reads) Release() {
+	m.reset()
+	decoded.Put(m)
+}
+
+func (m *Reads) reset() {
 	for i := range m.All {
 		r := &m.All[i]
 		clear(r.Words)
-		r.Words, r.Reply, r.Branch = r.Words[:0], nil, 0
+		r.Words, r.Reply, r.Branch, r.Target = r.Words[:0], nil, 0, 0 // as an earlier format leaves the last two as they are
 	}
 	*m = Reads{All: m.All[:0]}
-	decoded.Put(m)
 }

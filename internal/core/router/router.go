@@ -90,7 +90,7 @@ func (r *Router) shardOf(c *call.Call) *Shard { return r.shards[r.cluster.Route(
 
 // TryRead answers a read from this node's replica, if that needs no waiting.
 func (r *Router) TryRead(c *call.Call) bool {
-	if int(c.Target) > len(r.shards) { // it is another process's, which knows of more
+	if t := int(c.Target); t > len(r.shards) || t > 0 && !r.shards[t-1].slots.Has(c.Slot) { // it is another process's, which may know of more
 		return false
 	}
 	s := r.shardOf(c)
