@@ -87,6 +87,7 @@ func Dial(ctx context.Context, options redis.Options, bytesPerSecond int64) (*Cl
 	case layout.Format < wire.Floor:
 		err = errEarlyFormat
 	default:
+		layout = c.byANode(ctx, layout)
 		c.Origin, c.Splits, c.layout, c.askedAt = layout.Origin, layout.Splits, layout, time.Now()
 		for _, n := range layout.Nodes {
 			if !c.Has(n.Region) {
@@ -99,6 +100,19 @@ func Dial(ctx context.Context, options redis.Options, bytesPerSecond int64) (*Cl
 	}
 	c.Close()
 	return nil, err
+}
+
+// byANode returns a node's layout instead, if that has a later format. A gateway of the last release names the one that it writes itself.
+func (c *Cluster) byANode(ctx context.Context, layout *Layout) *Layout {
+	for i := 0; i < min(len(layout.Nodes), topology.CellSize) && layout.Format < wire.Newest; i++ {
+		if other, err := c.askLayout(ctx, layout.Nodes[i].Addr); err == nil && other.Same(&layout.Origin) {
+			if other.Format > layout.Format {
+				return other
+			}
+			break
+		}
+	}
+	return layout
 }
 
 // findDate believes no single machine's clock.
@@ -193,7 +207,7 @@ func (c *Cluster) Describe(ctx context.Context, regions int) archive.Origin {
 func (c *Cluster) askAround(ctx context.Context, regions int) {
 	defer func() { c.askedAt = time.Now() }()
 	for _, addr := range c.someAddrs() {
-		if layout, err := c.askLayout(ctx, addr); err == nil && layout.Same(&c.Origin) && layout.Splits >= c.Splits && len(layout.AllRegions()) >= regions {
+		if layout, err := c.askLayout(ctx, addr); err == nil && layout.Same(&c.Origin) && layout.Splits >= c.Splits && layout.Format >= c.Format && len(layout.AllRegions()) >= regions {
 			c.mu.Lock()
 			defer c.mu.Unlock()
 			c.layout = layout

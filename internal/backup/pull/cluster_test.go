@@ -76,3 +76,22 @@ func TestOneNodeThatAnswersIsNoWayToAllShards(t *testing.T) {
 		c.Close()
 	}
 }
+
+func TestTheFormatIsNotThatOfAnOlderGateway(t *testing.T) {
+	dial := func(_ context.Context, _, addr string) (net.Conn, error) {
+		l := Layout{Origin: archive.Origin{Founding: "f", Format: wire.Newest}, Nodes: []Node{{Addr: "node"}}}
+		if addr == "gateway" {
+			l.Format = wire.Floor
+		}
+		client, server := net.Pipe()
+		go serveLayout(server, l)
+		return client, nil
+	}
+	c, err := Dial(t.Context(), redis.Options{Addr: "gateway", Dialer: dial, Protocol: 2, DisableIdentity: true}, 1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if c.Close(); c.Format != wire.Newest {
+		t.Errorf("the format is %d", c.Format)
+	}
+}
