@@ -63,6 +63,7 @@ A child's lanes begin at low epochs and positions. So `HS.HOME` counts each spli
 
 - **Sends were lost,** in 2 of 121 seeds with a market. The lanes close one after another. After the first close, a courier's scans left the moving slots out, but it still heard of new sends from them, and the receiver then passed over the earlier ones. The first design had that flaw only if a scan happened to fall there. Starting a new courier at the close, for the sake of its list of fences, made it common. A courier now has one range for both. Without that, `TestNoSendOvertakesOneWhoseSlotIsClosing` loses 440 of one user's 518 sends.
 - A parent that was started empty could be backed up before it knew of its child again, and that backup would have lacked half of the users with no error. This was only argued. Its stream now waits for the child's answer. The first try held up its own mover too, so a parent with two children never finished.
+- A message of proxied reads in format 7 kept the target of the last one that its memory had held. Amid an upgrade, two seeds without any split thus read from another shard, and panicked.
 - One script counted on the generations that `start-empty` had in the first design. Generations now follow the date instead, so it runs only with one.
 
 ## What a second reading found
@@ -109,7 +110,7 @@ The rates are of the half that moves. One step for each round trip cannot pass 8
 
 A plain read has one more comparison, and a write three. A read with a token that another node answers is a byte longer. That has not been timed.
 
-SEEDS
+In format 8, 301 seeds that all split under faults found no loss, no wrong answer and no stall. `operator/shards_double.py` passed with 13 kills, and refused no key for over 1.48 s.
 
 ## What is left
 
@@ -119,7 +120,7 @@ SEEDS
 - Nodes restart to make room, so clients' connections are closed once.
 - An export or a single backup fails while any new shard has yet to be copied, though its moment may not need that shard.
 - Six of 16,000 seeds of all kinds stalled in the tree that first had splits, and none has been traced.
-- With a market, seed 177 of d23c832f stalls a cell's move. The parent had lost data on an order, the log of its pump on duty did not go back far enough, and the stored progress crept on by an entry every few seconds. So the feeds neither caught up nor declared a gap. What moved it has not been traced, and may have nothing to do with the split.
+- With a market, seed 177 of d23c832f stalls a cell's move. The parent had lost data on an order, the log of its pump on duty did not go back far enough, and the stored progress crept on by an entry every few seconds. So the feeds neither caught up nor declared a gap. It has not been traced. A fault of that kind, in which a stand-in dropped its progress, has since been fixed without any split.
 - If every log is lost after the close, the copy starts again with the range closed.
 - `start-empty` in the second before a child starts dates a loss of data, though there was none. Older tokens then get `BADTOKEN` there.
 - A gateway of a cluster that has been split starts twice, as it has no disk to remember that on.
