@@ -9,10 +9,9 @@ import (
 // MaxLookups are made together.
 const MaxLookups = 32
 
-// Lookups are the keys of a stream's next few requests.
+// Lookups are the keys of some streams' next few requests.
 type Lookups struct {
-	Stream Stream
-	Keys   []Lookup
+	Keys []Lookup
 	// Env is the world in which the reads of those that are Ready are to run.
 	Env command.Env
 	// Values has the copies that the keys were given. It is reused for the next keys.
@@ -33,6 +32,7 @@ type Cursors struct {
 
 // A Lookup stands in for a Read of one key.
 type Lookup struct {
+	Stream         Stream
 	Key, Partition []byte
 	Slot           topology.Slot
 	// Plain says that the request is such a read. Otherwise the key is only a hint.

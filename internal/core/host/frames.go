@@ -92,10 +92,11 @@ func (h *Host) Accept(from topology.NodeID, frame []byte, events []Event) ([]Eve
 
 // An interception is the memory for answering one frame's reads.
 type interception struct {
-	spool   sendBuffer
-	replies frame
-	outcome router.Outcome
-	batches proxy.Answerer
+	spool     sendBuffer
+	replies   frame
+	outcome   router.Outcome
+	batches   proxy.Answerer
+	questions []*proxy.Reads
 }
 
 var interceptions = sync.Pool{New: func() any { return new(interception) }}
@@ -112,15 +113,19 @@ func (h *Host) intercept(from topology.NodeID, events []Event) (rest []Event) {
 	}
 	for _, e := range events {
 		if m, ok := e.message.(*proxy.Reads); ok && !m.Answer {
-			s.batches.Answer(m, h, h.env.Now)
-			reply(e.shard, m)
-			m.Release()
+			s.questions = append(s.questions, m)
 		} else if m, ok := e.message.(*router.Dispatch); !ok || !h.router.Intercept(e.shard, m, &s.outcome) {
 			rest = append(rest, e)
 		} else if reply(e.shard, &s.outcome); len(s.outcome.Result.Reply) >= frameBytes {
 			s.outcome = router.Outcome{}
 		}
 	}
+	s.batches.Answer(s.questions, h, h.env.Now, func(m *proxy.Reads) {
+		reply(0, m)
+		m.Release()
+	})
+	clear(s.questions)
+	s.questions = s.questions[:0]
 	h.outbox.send(&s.replies)
 	interceptions.Put(s)
 	return rest

@@ -18,7 +18,7 @@ func (h *Host) LookUp(lookups *call.Lookups) {
 		shard := h.cfg.Cluster.ShardOf(l.Slot)
 		if replica := h.byShard[shard].Load(); replica != nil && (l.Cursors == nil || h.cfg.Cluster.Route(l.Slot, l.Cursors.Target) == shard) {
 			hash := partition.Hash(l.Partition)
-			l.Plain = l.Plain && h.router.Shard(shard).Unhindered(lookups.Stream, hash)
+			l.Plain = l.Plain && h.router.Shard(shard).Unhindered(l.Stream, hash)
 			finder.Add(replica, l, hash)
 		}
 	}

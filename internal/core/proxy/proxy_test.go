@@ -2,6 +2,8 @@ package proxy
 
 import (
 	"bytes"
+	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -43,9 +45,59 @@ func TestNoReplyIsOlderThanAnEarlierOneOfItsSlot(t *testing.T) {
 		{"get"}:                                                           {""},
 	} {
 		m := readsOf(*commands...)
-		new(Answerer).Answer(&m, byName{}, func() time.Duration { return 0 })
+		new(Answerer).Answer([]*Reads{&m}, byName{}, func() time.Duration { return 0 }, func(*Reads) {})
 		if !slices.EqualFunc(m.All, want, func(r Read, want string) bool { return string(r.Reply) == want }) {
 			t.Errorf("%q got %v", *commands, m.All)
+		}
+	}
+}
+
+// byStream has records only for the keys of odd streams, and counts its lookups.
+type byStream struct{ lookups int }
+
+func (b *byStream) LookUp(l *call.Lookups) {
+	b.lookups++
+	for i := range l.Keys {
+		l.Keys[i].Ready = l.Keys[i].Stream%2 == 1
+	}
+}
+
+func (*byStream) TryRead(c *call.Call) bool {
+	c.Reply = fmt.Appendf(c.Reply, "+%d %s\r\n", c.Stream, c.Program.Commands[0][1])
+	return true
+}
+
+func TestQuestionsThatShareALookupGetWhatEachWouldAlone(t *testing.T) {
+	answers := func(seed uint64, together int) (replies []string, lookups int) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		var questions []*Reads
+		for stream := range call.Stream(200) {
+			var commands []string
+			for range random.IntN(1 << random.IntN(8)) {
+				name := []string{"get", "exists", "hgetall"}[random.IntN(3)]
+				if random.IntN(100) == 0 {
+					name = "del"
+				}
+				commands = append(commands, fmt.Sprint(name, " k", random.Int()))
+			}
+			m := readsOf(commands...)
+			m.Stream, m.RESP3, questions = stream, random.IntN(2) == 0, append(questions, &m)
+		}
+		a, data := new(Answerer), new(byStream)
+		for some := range slices.Chunk(questions, together) {
+			a.Answer(some, data, func() time.Duration { return 0 }, func(m *Reads) {
+				for _, r := range m.All {
+					replies = append(replies, string(r.Reply))
+				}
+				replies = append(replies, fmt.Sprint(m.Stream, m.Answer))
+			})
+		}
+		return replies, data.lookups
+	}
+	for seed := range uint64(20) {
+		want, apart := answers(seed, 1)
+		if got, shared := answers(seed, 200); !slices.Equal(got, want) || shared >= apart*3/4 {
+			t.Errorf("seed %d: the answers differ, or took %d lookups against %d", seed, shared, apart)
 		}
 	}
 }
@@ -53,10 +105,10 @@ func TestNoReplyIsOlderThanAnEarlierOneOfItsSlot(t *testing.T) {
 func TestSlowReadsAreLeftToCalls(t *testing.T) {
 	for read, want := range map[string]int{"get spread{a}": 3, "get {a}": 4 * call.MaxLookups} {
 		m, clock := readsOf(slices.Repeat([]string{read}, MaxReads)...), time.Duration(0)
-		new(Answerer).Answer(&m, byName{}, func() time.Duration {
+		new(Answerer).Answer([]*Reads{&m}, byName{}, func() time.Duration {
 			clock += maxTime / 4
 			return clock
-		})
+		}, func(*Reads) {})
 		if got := slices.IndexFunc(m.All, func(r Read) bool { return len(r.Reply) == 0 }); got != want {
 			t.Errorf("the first %q with no reply is at %d, want %d", read, got, want)
 		}

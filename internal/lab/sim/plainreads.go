@@ -19,12 +19,12 @@ func (l *life) readPlainly(r *request, c *call.Call) (answered bool) {
 	if r.token != nil {
 		cursors = &call.Cursors{Session: c.Session, Target: c.Target}
 	}
-	lookups := call.Lookups{Stream: c.Stream}
+	var lookups call.Lookups
 	for _, args := range c.Program.Commands {
 		if !command.Lookup(args[0]).Plain(len(args)) {
 			return false
 		}
-		lookups.Keys = append(lookups.Keys, call.Lookup{Key: args[1], Partition: c.Partition, Slot: c.Slot, Plain: true, Cursors: cursors})
+		lookups.Keys = append(lookups.Keys, call.Lookup{Stream: c.Stream, Key: args[1], Partition: c.Partition, Slot: c.Slot, Plain: true, Cursors: cursors})
 	}
 	l.host.LookUp(&lookups)
 	var runner command.Runner

@@ -122,7 +122,7 @@ func (c *conn) expect(r *request) (settings bool) {
 		return false // a lookup counts as a visit
 	}
 	name := partition.Of(args[1])
-	r.key = call.Lookup{Key: args[1], Partition: name, Slot: partition.Slot(name), NoMove: c.noMove || o.kind == call.BoundedRead}
+	r.key = call.Lookup{Stream: c.stream(), Key: args[1], Partition: name, Slot: partition.Slot(name), NoMove: c.noMove || o.kind == call.BoundedRead}
 	if alone && spec.Plain(len(args)) && c.tx == nil && !c.queue.holds(r.key.Slot) && (!inDo || c.openSession(r, o.token)) {
 		r.spec, r.command, r.key.Plain = spec, args, true
 		c.askLeader(r)
@@ -158,7 +158,7 @@ func (c *conn) lookUp(requests []request) {
 			r.index, l.Keys = len(l.Keys), append(l.Keys, r.key)
 		}
 	}
-	if l.Stream = c.stream(); len(l.Keys) > 1 || len(l.Keys) == 1 && l.Keys[0].Plain {
+	if len(l.Keys) > 1 || len(l.Keys) == 1 && l.Keys[0].Plain {
 		c.server.options.Backend.LookUp(l)
 	}
 }

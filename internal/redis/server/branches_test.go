@@ -34,7 +34,7 @@ func (b *branchingBackend) Submit(c *call.Call) {
 }
 
 func (b *branchingBackend) PassOn(batch *proxy.Batch) {
-	new(proxy.Answerer).Answer(&batch.Reads, b, stoppedClock)
+	new(proxy.Answerer).Answer([]*proxy.Reads{&batch.Reads}, b, stoppedClock, func(*proxy.Reads) {})
 	batch.Done()
 }
 

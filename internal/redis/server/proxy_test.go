@@ -20,8 +20,7 @@ func stoppedClock() time.Duration { return 0 }
 
 func (b *fakeBackend) PassOn(batch *proxy.Batch) {
 	go func() {
-		new(proxy.Answerer).Answer(&batch.Reads, b, stoppedClock)
-		batch.Done()
+		new(proxy.Answerer).Answer([]*proxy.Reads{&batch.Reads}, b, stoppedClock, func(*proxy.Reads) { batch.Done() })
 	}()
 }
 
@@ -76,7 +75,7 @@ func TestAWaitGivesUpTheRepliesBehindIt(t *testing.T) {
 type heirBackend struct{ *fakeBackend }
 
 func (b heirBackend) PassOn(batch *proxy.Batch) {
-	new(proxy.Answerer).Answer(&batch.Reads, b, stoppedClock)
+	new(proxy.Answerer).Answer([]*proxy.Reads{&batch.Reads}, b, stoppedClock, func(*proxy.Reads) {})
 	name := []byte("b")
 	write := &call.Call{Request: call.Request{Kind: call.Write, Partition: name, Slot: partition.Slot(name)}}
 	write.Program.Commands = [][][]byte{bytes.Fields([]byte("HSET b f new"))}
