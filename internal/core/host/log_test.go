@@ -3,6 +3,7 @@ package host
 import (
 	"testing"
 
+	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/core/group"
 	"github.com/homestead-db/homestead/internal/storage/wal"
@@ -20,7 +21,7 @@ func TestAStartGivesNoCreditThatACarryHasSpent(t *testing.T) {
 		"its original is partly gone":  {[]span{{61, 90}, {1, 90}}, 30},
 		"what paid for it is all gone": {[]span{{1, 90}, {1, 90}, {91, 95}}, 5},
 	} {
-		l := sharedLog{shards: []shardData{{log: group.NewLog(0, nil, nil)}}}
+		l := sharedLog{cfg: Config{Cluster: &topology.Cluster{Shards: 1}}, shards: []shardData{{log: group.NewLog(0, nil, nil)}}}
 		for _, s := range c.spans {
 			for index := s.first; index <= s.last; index++ {
 				h := group.Header{Point: group.Point{Term: 1, Index: index}, PrevTerm: 1}
