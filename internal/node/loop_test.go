@@ -2,7 +2,6 @@ package node
 
 import (
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -17,8 +16,7 @@ type puppet struct {
 	stop func()
 
 	handled int
-	stage   host.Stage // as of the next turn's end
-	turns   chan int   // the events that each has handled
+	turns   chan int // the events that each has handled
 	waits   chan time.Duration
 }
 
@@ -40,8 +38,6 @@ func startPuppet(t *testing.T) *puppet {
 }
 
 func (p *puppet) Handle(host.Event) { p.handled++ }
-
-func (p *puppet) Stage() host.Stage { return p.stage }
 
 func (p *puppet) Advance() time.Duration {
 	p.turns <- p.handled
@@ -123,19 +119,5 @@ func TestAStoppedLoopKeepsNobodyWaiting(t *testing.T) {
 	p.deliver(host.Event{})
 	if p.post(host.Event{}) {
 		t.Error("a call was taken")
-	}
-}
-
-func TestARoundsLastEntriesGoAheadOfTheClients(t *testing.T) {
-	for stage, ahead := range map[host.Stage]bool{host.Mustering: true, host.Committing: false} {
-		p := startPuppet(t)
-		var served atomic.Bool
-		p.stage = stage
-		p.Defer(func() { served.Store(true) }) // as the loop waits in its turn
-		p.post(host.Event{})
-		p.waits <- time.Hour
-		if p.expectTurn(1); served.Load() == ahead {
-			t.Errorf("in stage %d, the clients went first: %v", stage, served.Load())
-		}
 	}
 }

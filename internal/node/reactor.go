@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/homestead-db/homestead/internal/base/tally"
-	"github.com/homestead-db/homestead/internal/core/host"
 	"github.com/homestead-db/homestead/internal/sys/fiber"
 	"github.com/homestead-db/homestead/internal/sys/poll"
 )
@@ -23,14 +22,11 @@ type reactor struct {
 	busy      atomic.Int64 // the time of its passes, since that was last taken
 	passTimes *tally.Histogram
 
-	// These belong to its goroutine, and all but the first two may be nil.
+	// These belong to its goroutine, and all but the first may be nil.
 	advance   func() (next time.Duration)
-	stage     func() host.Stage
 	afterTurn func() // starts what the turn has queued
 	afterPass func(now time.Duration)
 	clients   *fiber.Queue
-	// coalescing lets it pause between passes, while no commit would wait for that.
-	coalescing bool
 }
 
 func newReactor(loop *poll.Loop, now func() time.Duration, passTimes *tally.Histogram) *reactor {
@@ -57,23 +53,12 @@ func (r *reactor) pass() {
 	if r.clients != nil {
 		r.clients.Work()
 	}
-	// The neighbour's entries mostly come during the node's own turn, and their sync is not to wait for the clients.
-	if r.turn() && r.stage() == host.Mustering {
-		r.LookAgain()
-		r.turn()
-	}
-	r.Coalesce(r.coalescing && r.stage() == host.BetweenRounds)
-}
-
-// turn gives the part one if that is due, and reports whether it was.
-func (r *reactor) turn() bool {
 	if !r.due.Swap(false) {
-		return false
+		return
 	}
 	wait := min(r.advance()-r.now(), longestSleep)
 	if r.afterTurn != nil {
 		r.afterTurn()
 	}
 	r.alarm.Set(poll.Now() + wait)
-	return true
 }

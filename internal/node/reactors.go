@@ -95,7 +95,7 @@ func (n *node) coalesce(shardLoads []float64) {
 	for _, l := range shardLoads {
 		load += l
 	}
-	n.loop.coalescing = (load >= coalescingLoad && n.reactors.inUse.Load() == 1 || shuffled) && n.host.KeepsBeats()
+	n.loop.Coalesce((load >= coalescingLoad && n.reactors.inUse.Load() == 1 || shuffled) && n.host.KeepsBeats())
 }
 
 // measureLoads returns the share of a reactor's time that each job has taken since the last call.
@@ -156,8 +156,7 @@ func (n *node) startReactor(number int) error {
 		return err
 	}
 	r := newReactor(loop, n.Now, n.loop.passTimes)
-	r.advance, r.stage = n.host.Part(number).Advance, n.host.Part(number).Stage
-	r.afterTurn, r.clients = n.loop.afterTurn, n.server.Scheduler().NewQueue(loop)
+	r.advance, r.afterTurn, r.clients = n.host.Part(number).Advance, n.loop.afterTurn, n.server.Scheduler().NewQueue(loop)
 	n.reactors.started[number].Store(r)
 	go r.Run(r.pass)
 	return nil

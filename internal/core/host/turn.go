@@ -31,7 +31,6 @@ type turn struct {
 	restless       bool // some shard wants every tick
 	wrote          bool // in this turn
 
-	stage              Stage
 	grid               grid
 	tickAt, idleTickAt time.Duration
 	turnEnd            time.Duration
@@ -91,7 +90,6 @@ func (p *Part) advance(now time.Duration) (next time.Duration) {
 		next, mustering = log.syncIfDue(now)
 	}
 	next = min(next, p.hedge(now), p.round.proposeAt(p.urgency, now))
-	p.noteStage(mustering)
 
 	switch busy := p.round.busy(now); {
 	case p.gather(busy) || len(p.runnable) > 0 || len(p.behind) > 0 && !mustering:
