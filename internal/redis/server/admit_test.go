@@ -2,11 +2,13 @@ package server
 
 import (
 	"runtime"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/homestead-db/homestead/internal/base/budget"
 	"github.com/homestead-db/homestead/internal/core/call"
+	"github.com/homestead-db/homestead/internal/redis/admission"
 	"github.com/homestead-db/homestead/internal/redis/inbound"
 	"github.com/homestead-db/homestead/internal/sys/poll"
 )
@@ -112,4 +114,17 @@ func TestAStallCountsNoTimeThatWasExcused(t *testing.T) {
 	if most := poll.Now() - <-excused; waited > most {
 		t.Errorf("it has waited %v, of %v since it was excused", waited, most)
 	}
+}
+
+func TestALoneRequestThatFindsNoRoomIsToldOfTheOverload(t *testing.T) {
+	r := startRig(t, nil)
+	lone := r.dial()
+	r.backend.hold()
+	for range 4 { // which is more than the window takes
+		r.dial().send(slices.Repeat([]string{"INCR k"}, 1000)...)
+	}
+	eventually(t, "the window is full", func() bool { return r.Refusals.Counts()["shard"]+r.Refusals.Counts()["connection"] > 0 })
+	lone.send("INCR k")
+	lone.expect("-" + tryAgain + string(admission.ShardQueue.Cause()))
+	r.backend.release()
 }
