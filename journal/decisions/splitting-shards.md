@@ -110,7 +110,7 @@ The rates are of the half that moves. One step for each round trip cannot pass 8
 
 A plain read has one more comparison, and a write three. A read with a token that another node answers is a byte longer. That has not been timed.
 
-In format 8, 301 seeds that all split under faults found no loss, no wrong answer and no stall. `operator/shards_double.py` passed with 13 kills, and refused no key for over 1.48 s.
+In format 8, 301 seeds that all split under faults found no loss, no wrong answer and no stall. So did 311 with a market, once the courier was mended. `operator/shards_double.py` passed with 13 kills, and refused no key for over 1.48 s.
 
 ## What is left
 
