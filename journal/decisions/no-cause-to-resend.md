@@ -47,7 +47,7 @@ A halt of over 1.5 s, exactly between two requests and during a SIGTERM, still s
 
 go-redis 8 is a trap too. Write its pipeline to a file, and give that to `timeout 3 redis-cli --pipe` on an input that stays open, twice. The node gets the same bytes as from go-redis, the same close after 3 s, and the same bytes again. Each pipe must load all that it can, so no rule can spare the one and serve the other. The pipe's closing `ECHO` would show it, but comes only at the end of its input. Answering `UNKNOWN` to a batch that starts as an abandoned one did was not built: it fails behind a load balancer, and refuses an operator's second try.
 
-Shedding live traffic still tells it from a batch by where its packets end (`backlog.go`). A wrong guess there costs refusals or delay, and never repeats a write.
+Shedding live traffic still tells it from a batch by where its packets end (package `inbound`). A wrong guess there costs refusals or delay, and never repeats a write.
 
 ## Measured
 

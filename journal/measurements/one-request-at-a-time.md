@@ -1,0 +1,72 @@
+# One request at a time
+
+Application servers mostly send a request and wait. The aims were twice Valkey's rate a core for `GET`s over 2,000 such connections, and at most 1.3 times the direct cost for every other way in. **The first is missed, as it is below the floor. The second is met with tokens and TLS, and missed for requests that are passed on.**
+
+All figures are from a 32-core AMD EPYC virtual machine with Linux 7.3, over loopback, while its load average was 45 to 115. Builds had no profile. The same build varied by a fifth, so only ratios within one table count.
+
+## The floor
+
+Two small programs kept one `GET` under way on each of 2,000 connections, for 10,000 keys. They were used in place of `valkey-benchmark`, so that servers could take short turns. Each server had one core. Figures are median µs of its CPU for a request.
+
+| | Clients that sleep in `epoll_wait`, 5 turns | The same, 15 turns | Clients that poll, 11 turns |
+|---|--:|--:|--:|
+| An echo server: epoll, one read, one send | 11.6 | 12.3 | 8.3 |
+| With a pass's sends in one io_uring call | 9.9 | 10.4 | 8.5 |
+| With its reads too | 10.2 | 10.8 | 9.3 |
+| With multishot receives, and no epoll | 9.4 | 11.1 | 9.8 |
+| Valkey 9.1 | 17.9 | 17.7 | 14.2 |
+| A leader, before the changes below | 19.0 | 20.8 | 17.5 |
+
+A server that does nothing takes 59 to 69% of Valkey's time, so no server can take half. Three quarters of a leader's time is the kernel's. Half is the send, in which loopback also runs the receiver's TCP. A network card may move the floor.
+
+**io_uring is not used.** At best it saved 2.2 µs, which is an eighth of a leader's time, and the bar was a fifth. Entering the kernel is cheap beside TCP. So it was tried only in the echo server ("Try io_uring in an echo server", 7988796f), and never in a node.
+
+A node already read each socket once, and woke no thread for a read.
+
+## Each change
+
+"Passed on" counts both the node that has the clients and the leader. Each column is one series of 7 or 9 turns.
+
+| | Direct | Of which user code | Passed on | Of which user code | Of which the leader |
+|---|--:|--:|--:|--:|--:|
+| Before | 20.2 | 5.2 | 39.7 | 19.3 | 7.1 |
+| Input is dated once a pass, and an answered request goes first | | | 30.6 | 14.7 | 4.7 |
+| The next connection's memory is prefetched | | | 31.9 | 15.1 | 5.5 |
+| A frame's reads are looked up together | 18.3 | 4.4 | 29.4 | 13.1 | 3.2 |
+| Valkey; the echo server | 16.5; 10.9 | 3.2; 0.2 | | | |
+
+So a direct read costs a tenth less, and still a tenth more than Valkey's. One that is passed on costs a quarter less, and 1.6 times a direct one, where it cost 2.0 times.
+
+- **Dating input** (cbc843e7). For a second after a stall, each read asked the kernel when its input had come. That was 1.3% of the profile here, and 4.5% of a saturated cluster's with `--any-node`. It is too little to time alone. A pass now dates all its input. After a stall of up to 100 ms, it counts from the stall's start, which can shorten a request's time by that much. After a longer one the kernel is still asked.
+- **An answered request goes first** (792e043d). A passed-on read waited in its reactor's line twice, and a third time for an empty turn. Its stack and buffers were cold each time. A task may not go first twice in a row, or pipelines could starve new input.
+- **Prefetching** (d164d745). Misses on the connection, its socket and what they point to were 7% of the direct profile, and are under 2%. User code's share of a direct read went from 30 to 26%, and from 31 to 27% in another series. It gains nothing that shows for a passed-on read.
+- **Shared lookups** (4a10b1bb). The leader waited for each one-read message's memory in turn. Up to 32 messages now share a lookup, with no change of format.
+- **At most 64 waits begin in a pass** (b0b7d3b7). Passes of up to 10 ms for a reactor that is behind came in meanwhile. They took a passed-on read from 28.7 to 33.2 µs, as a thousand then waited for one turn. With the limit it is 28.2.
+
+Not kept or not built:
+
+| Idea | Why not |
+|---|---|
+| Prefetching a suspended task's stack | A patch. User code had the same 39% of the CPU with it, in three turns. |
+| Running tasks without a coroutine | Switches are about 0.5% of a direct read. |
+| Passing a read on without holding a stack | Cold frames are about a tenth of such a read. But drains and stops take a connection without a stack for an idle one. |
+
+Pipelined reads were not changed. Eight connections with pipelines of 64 took 1.06 µs a read before the move into `inbound` and `outbound`, and 1.03 after, in 25 turns. In the shop, sockets are about a quarter of the connections' CPU and lookups another, and parsing is 7%.
+
+**Wrong guesses.** I expected io_uring to take a third off the floor. And the first series made whichever build came last look a fifth faster, while all builds kept their connections open between turns. The bias went once each turn opened its own, and checked which node leads.
+
+## Every way in
+
+Six nodes in two regions, with no delay between them, had 20 cores with the generator. They ran the reference workload for 20,000 users, at 120,000 operations a second. Figures are cores of nodes and gateways, from single runs of 4 s, with no wrong answer or refusal. Ratios are to the direct run of the same series.
+
+| | Pipelined | Ratio | Over 3,000 connections, one at a time | Ratio |
+|---|--:|--:|--:|--:|
+| Direct, in each of two series | 2.62; 2.84 | | 4.77; 4.57 | |
+| `--read session` | 3.10 | 1.18 | 4.98 | 1.09 |
+| TLS, between nodes too | 2.93 | 1.03 | 5.29 | 1.16 |
+| `--any-node` | 4.07 | **1.55** | 6.71 | **1.41** |
+| A gateway in each region | 4.09 | **1.56** | 6.53 | **1.37** |
+
+These nodes had time to spare, so frames presumably carried few reads, and each cost a send, a receive and a wake-up both ways. That was not profiled. On a saturated host, pipelined `--any-node` cost 1.11 times the direct run. [Holding frames](../decisions/every-way-in.md) would buy the rest with latency.
+
+Twelve nodes on three cores were also offered 120,000 operations a second over 18,000 connections, once. **They did not keep up,** and answered about 100,000, at 30 µs each. The reference at 500,000 was not run.
