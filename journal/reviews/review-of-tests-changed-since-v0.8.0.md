@@ -23,3 +23,26 @@ Each change was read by a model that had not written it, and compared with what 
 | `links/names_move.py` | It no longer asks a gateway to serve while name servers are silent, and forbids it to reach the old addresses instead. That is safer, and `links/restart_needs_the_name_servers.py` keeps the lost half as an expected failure. |
 | `clients/ioredis_timer_turns_back.py` | ioredis 6.2 may be turned twice without cluster ports, and not once. No transaction may run unguarded, as before, which is what the script is for. |
 | `operator/unwritable_cache_blames_the_last_folder.py` | A node must now stay out while its cache is read-only, where it had to catch up. That is less available, and in the known issues. It still needs no order after the power cut, and now also checks the writes. |
+
+## With the speed work, splits, pub/sub and fields that expire
+
+Every test from which a line was taken was compared with its former self. Those that only follow a new signature are left out.
+
+| Tests | Verdict |
+|---|---|
+| `TestAPackedScriptRunsAtAHomeThatHasNeverSeenIt` | As strict. All three forms still run at a home with an empty cache, and now carry a user's name, as every gateway's do. |
+| Imports of random commands, RDB files, and `import/follow_deletes_a_hash_whose_field_expires.py` | Stricter. No hash is excused any more, and each field's deadline is compared. |
+| The differential test's times to live | As strict. The same 60 s of slack now holds for each field. |
+| Kubernetes | As strict for a claim's class and zone. An upgrade now starts from v0.8.0 and deletes the StatefulSet, so none from v0.7.0's files is tested. |
+| The store's model and its crowd of readers | Stricter. Half of the writes are deferred, beside a worker. |
+| `TestRepeatsOvertakeAStalledStream`, merges, `TestNoRuleUndoesAnother`, `TestABusyRegionCatchesUpSlowlyButSurely` | Stricter. Each keeps its cases and gains some. |
+| `TestARegionCatchesUpWithALaneThatOutrunsItsFetches` | Stricter. It was expected to fail. Its writes stop only after the region has caught up. |
+| `TestOnlyAsManyLeadsEscapeAsThereIsRoomFor`, `TestASaturatedNodeIsHotAtAnyUsage`, `TestUsersStayAwayUntilTheLastShardHasCaughtUp` | As strict, for new rules. Each still names one exact outcome. |
+| `TestAPartnersBatchArrivesJustBeforeABeat` | A batch may wait 2 ms for its beat, where it was 0.75. That is the change itself, and batches that come late are new cases. The limit on a write's wait in `TestBusyNodesSyncAtMostTwiceABeat` is the same. |
+| `TestTheOtherMembersShareALeadersCells` | It now checks who is to lead, and no longer who campaigns first. `TestANodesCellsShareAnHeirButNotASuccessor` checks the outcome on a cluster. |
+| The simulation's stalls | **A little weaker,** in the one run in six that has them. A stall of over 35 ms counts as a pause, so that node's answers may then be late. It was an answer after 1.808 s that led to this. No other check is excused. |
+| The benchmark's load balancer | **Easier for the cluster.** Callers return in proportion to the nodes that pass, and no longer all at once. So a region's return cannot be compared with earlier runs. |
+| The large model of a split | Smaller than as first written, which never ended. It has one write and no gap or outage. The small budgets have those. |
+| `TestABusyLeadersLateProbesDoNotPassForACut` | As strict, for a new rule. A leader that still reaches some region has 350 ms, where it had 50. |
+| The stages of a stop | Moved to `closing` with all their cases. |
+| `TestAChildThatIsStartedTwiceKeepsItsSecondHistory` | **Weaker.** It plays one seed, where it played three. On a seed without a date the shard stops, which is safe, but no test now asserts that. It takes the loss of every folder and note amid a split, and the old ones' return. |
