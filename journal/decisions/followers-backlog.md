@@ -36,6 +36,13 @@ The shop's run left no report, so its figures assume that it took all the writes
 
 It costs up to 16 MiB for each followed shard, which counts as unsaved writes. A patch that does not fit is found up to 4 s later on a follower.
 
+A new leader and a restart are no slower. This is `node-kill.json` at 600,000 with 200,000 users, one run each of the same commit. The whole cluster's CPU shows no gain there. An earlier run with the backlog had 0.54 s and 5.3 s.
+
+| | Writable after the kill | All ready after the restart | Cores | Memory in all |
+|---|--:|--:|--:|--:|
+| At once | 0.51 s | 3.4 s | 7.0 | 10,400 MiB |
+| Deferred | 0.52 s | 3.4 s | 7.0 | 10,669 MiB |
+
 **The first version let a reader see a transaction in part.** A worker could apply its records between their being queued and the reactor's applying its header. `TestReadersSnapshotsAndUpkeepRunTogether` found that at once. The race detector then found a hint in the slot that only one goroutine had used before.
 
 ## Smaller changes
