@@ -124,4 +124,6 @@ On 48 machines a region needed 52 s to catch up after 30 away, beside 2.3 idle c
 
 A node that has under 500 calls a second, on a machine that is under 80% taken, now slows only at 8 ms. In the simulation, a node whose turns take 15 ms catches up in 2.0 s, against 3.4 with callers and 1.6 when idle. It has not been run on those machines.
 
+One run of `shop.json` at 200,000 on twenty shared cores, with eu-north dead for 10 s, refused nothing. It was writable after 1.53 s. The read p99 was 5 to 8 ms in each second of the callers' return, but 16 to 61 in the five seconds of catching up, against an aim of 20. Whether that is the sources' work of reading their logs back, or the quicker pace on a shared host, was not traced.
+
 Copying a shard where that is less work than its missed entries has not been built.

@@ -44,8 +44,11 @@ So the short queues, which the model had favoured, did little by themselves. **R
 
 Both are far from the aim of 20 and 120 ms at twice capacity. With 30% as the most that may be lost, the processors stay full, and here three processes queue for one.
 
+`shop.json` at 840,000 a second, on twenty shared cores, showed the other half of the miss. That is about twice the rate that passes, yet larger batches carried all but 0.03% of it. Nothing was a flood, then, and nothing was shortened: the median read took 4 to 20 ms, but p99s were 50 to 850 ms for reads and up to 2.5 s for writes, with their retries.
+
 ## What is left
 
+- A load between the highest that passes and the highest that can be carried is served slowly, not refused. Meeting the limits there means refusing writes that could be confirmed, which a burst on slow machines must not do.
 - A flood takes about 2 s to be recognized, and those seconds are as slow as before.
 - A read from memory costs 1.7 µs, and its refusal 2, as that goes through the whole of a request's dispatch. So reads alone that exceed the processors still queue for a second. Shedding them needs a refusal that costs only the parsing.
 - Clients that do not pipeline, and wait for a seat with one request each, are never refused. So they show no excess, and queue in their own pools.
