@@ -24,3 +24,16 @@ All can leave at once, as stalls do not follow a lead. A taker gets at most half
 ## In the simulation
 
 With one, four and eight leads a node, all of the noisiest member's have left within 16 s, each once, and none moves in the next 45 s. Six machines that all stall for 2, 7.5 or 20% move none in two minutes. One random run in six now has all its nodes stall.
+
+## On real processes
+
+`test/faults/load/leads_leave_noisy_machines.py` ran at 160,000 operations a second, with four leads a node, on twenty cores that other programs kept 90% taken. **No lead moved,** as no member had room. The host also added about 3 points to every node's stalls. A build that halved the share that is taken then showed the rest of the rule:
+
+| One run each | Handovers | Leads of the three | Write; read p99 of the median second, of the last eight, ms |
+|---|--:|---|--:|
+| As it is | 0 | 4, 4, 4 | 120; 32 |
+| With the machine taken for half as full | 4 in each region | 6, 6, 0 | 102; 18 |
+
+Without any stalls of ours, that host gave about 86 and 8. So the aim of 15 ms more for writes and 10 for reads is not shown. It needs a quiet host.
+
+Letting a lead go to a machine that is merely no fuller than its own would have passed here. But in a burst on separate machines, all are about that full, and half as many leads again would tip the taker over.
