@@ -66,7 +66,9 @@ func startWatchRegion(t *testing.T) (rigs [2]routedRig) {
 			Ledger: watches.NewLedger(n.Random()), Env: n,
 			Peers: func() []topology.NodeID { return []topology.NodeID{1 - id} }, Up: func(topology.NodeID) bool { return true },
 		}
+		region.mu.Lock() // as the first node is running, and a socket orders nothing for the race detector
 		region.nodes = append(region.nodes, n)
+		region.mu.Unlock()
 		rigs[id] = openClusterPort(t, startRig(t, func(o *Options, _ *limits) { n.Backend, o.Backend = o.Backend, n }))
 		rigs[id].backend.setLayout(true, func(topology.Shard) topology.NodeID { return 3 })
 	}
