@@ -6,6 +6,7 @@ This index is generated from the files' titles, by `go test ./test/manual -updat
 
 ## Decisions
 
+- [A busy receiver delays only itself](decisions/a-busy-receiver.md)
 - [An emulated disk for each node](decisions/a-disk-for-each-node.md)
 - [A floor for the running format](decisions/a-floor-for-formats.md)
 - [Adding and removing regions](decisions/adding-and-removing-regions.md)
@@ -29,6 +30,7 @@ This index is generated from the files' titles, by `go test ./test/manual -updat
 - [A connection's order, across delays and detours](decisions/connection-order.md)
 - [Copies by files](decisions/copies-by-files.md)
 - [Copies that finish](decisions/copies.md)
+- [What a frame costs](decisions/cost-of-a-frame.md)
 - [Counting keys](decisions/counting-keys.md)
 - [Damaged logs: a hole costs the entries in it](decisions/damaged-logs.md)
 - [A damaged store](decisions/damaged-stores.md)
@@ -42,6 +44,7 @@ This index is generated from the files' titles, by `go test ./test/manual -updat
 - [Erasures: every step that destroys something durable](decisions/erasures.md)
 - [Sends and feeds](decisions/events.md)
 - [Every way in](decisions/every-way-in.md)
+- [Fields that expire](decisions/expiring-fields.md)
 - [The fault model in the simulation](decisions/fault-model-in-simulation.md)
 - [The format rises on an order](decisions/finishing-an-upgrade.md)
 - [A first write to a key that names no region](decisions/first-writes.md)
@@ -53,6 +56,7 @@ This index is generated from the files' titles, by `go test ./test/manual -updat
 - [Disks that fill together](decisions/full-disks.md)
 - [Giving up headers](decisions/giving-up-headers.md)
 - [A handover that readers do not notice](decisions/handovers.md)
+- [Provide the heap's pages before a reactor touches them](decisions/heap-pages-ahead.md)
 - [Making long histories checkable](decisions/history-checking.md)
 - [History in files](decisions/history-files.md)
 - [History in a bucket](decisions/history-in-a-bucket.md)
@@ -79,20 +83,25 @@ This index is generated from the files' titles, by `go test ./test/manual -updat
 - [Giving no client a cause to resend](decisions/no-cause-to-resend.md)
 - [Clients that await their pipelines are not redirected](decisions/no-redirect-for-pipelines.md)
 - [The node's log: segments, not Pebble](decisions/node-log.md)
+- [The log's thread writes the machine's note](decisions/note-on-the-logs-thread.md)
 - [ONCE ids in files that go by date](decisions/once-files.md)
+- [One round a beat, of four frames](decisions/one-round-a-beat.md)
 - [Sharing out open files](decisions/open-files.md)
 - [Orders that change, and big sellers](decisions/orders-that-change.md)
 - [Overload: a window, not a rate](decisions/overload.md)
 - [Upkeep has a pace of its own](decisions/pacing-upkeep.md)
 - [Packet loss between regions](decisions/packet-loss.md)
 - [Packs](decisions/packs.md)
+- [The parts of a connection](decisions/parts-of-a-connection.md)
 - [Reads that are passed on](decisions/passed-on-reads.md)
 - [A write costs its change](decisions/patches.md)
 - [Plain reads](decisions/plain-reads.md)
 - [One window for the whole process](decisions/process-window.md)
+- [Pub/sub across regions](decisions/pubsub.md)
 - [A reactor for each core](decisions/reactors.md)
 - [A redirected request keeps its place](decisions/redirects-keep-their-place.md)
 - [One record for a call, and waits that events end](decisions/request-path.md)
+- [Restoring a large user in parts](decisions/restoring-in-parts.md)
 - [Folders up to format 5 open only through a restore in place](decisions/restoring-in-place.md)
 - [Returns](decisions/returns.md)
 - [Revoking a removed member](decisions/revocation.md)
@@ -100,6 +109,7 @@ This index is generated from the files' titles, by `go test ./test/manual -updat
 - [What it costs to save](decisions/saving.md)
 - [Finding a hot user or a slow command](decisions/seeing-inside.md)
 - [When a connection sheds load](decisions/shedding.md)
+- [Short queues in a flood](decisions/short-queues-in-a-flood.md)
 - [Sick leaders: one comparison, by the same measure on every member](decisions/sick-leaders.md)
 - [Silent holders: serve a confirmed write, or wait](decisions/silent-holders.md)
 - [What the simulation found](decisions/simulation.md)
@@ -134,6 +144,7 @@ This index is generated from the files' titles, by `go test ./test/manual -updat
 - [Cutting a flat profile](measurements/flat-profile.md)
 - [Leave the kernel's scheduling alone](measurements/kernel-scheduling.md)
 - [Removing each rule](measurements/mutations.md)
+- [One request at a time](measurements/one-request-at-a-time.md)
 - [Measuring the real job](measurements/order-history.md)
 - [The redesigned node beside v0.6.0](measurements/redesign-beside-v0.6.0.md)
 - [The roofline of the write path](measurements/roofline.md)
@@ -390,6 +401,7 @@ This index is generated from the files' titles, by `go test ./test/manual -updat
 
 ## Bugs: events
 
+- [A replica that stood in for a feed dropped its progress](bugs/events/a-stand-in-dropped-its-progress.md)
 - [A backlog of sends or changes collapsed a link](bugs/events/backlog-of-events-collapses-a-link.md)
 - [A blocking read in a cut-off region said that nothing came](bugs/events/blocked-read-said-nothing-came.md)
 - [A bulk load outran a feed](bugs/events/bulk-load-outruns-a-feed.md)
@@ -590,6 +602,7 @@ This index is generated from the files' titles, by `go test ./test/manual -updat
 - [With two nodes down, the first writes ended in UNKNOWN](bugs/replication/first-writes-without-a-quorum.md)
 - [A name's former holder was taken back](bugs/replication/former-holder-taken-back.md)
 - [A member of a frozen cell kept its node's bay for nothing](bugs/replication/frozen-cell-keeps-the-bay.md)
+- [Copies that filled a link earned more turns on it](bugs/replication/full-links-earned-turns.md)
 - [A handover failed the writes that were on their way to another region](bugs/replication/handover-drops-forwarded-writes.md)
 - [A member that had only missed a recovery counted as having forgotten](bugs/replication/laggard-was-blamed.md)
 - [With two regions dark, a blip stopped the other two](bugs/replication/lapsed-tenure.md)
@@ -598,7 +611,7 @@ This index is generated from the files' titles, by `go test ./test/manual -updat
 - [Several leaps passed for another history](bugs/replication/leaps-passed-for-another-history.md)
 - [A learner was promoted without sound, saved data](bugs/replication/learner-without-data.md)
 - [After a long cut, two wrong clocks set the date](bugs/replication/long-cut-let-wrong-clocks-prevail.md)
-- [A link that turns lossy can fail a visitor's write](bugs/replication/lossy-link-fails-a-first-write.md)
+- [A link that turns lossy failed a visitor's write](bugs/replication/lossy-link-fails-a-first-write.md)
 - [One move and one dark region stopped all users of the new home](bugs/replication/move-stops-the-new-home.md)
 - [Users moved to a region that was far behind](bugs/replication/move-to-a-laggard.md)
 - [A move waited for ever for a member that had failed](bugs/replication/move-waited-for-a-dead-member.md)
@@ -619,6 +632,7 @@ This index is generated from the files' titles, by `go test ./test/manual -updat
 - [A rebuild could drop a promise that was made in doubt](bugs/replication/rebuild-drops-a-promise.md)
 - [Replaced nodes took a feed's backlog with them](bugs/replication/replaced-nodes-take-a-backlog.md)
 - [A retired replica read entries that were not on its disk yet](bugs/replication/retired-replica-reads-unsynced-entries.md)
+- [A slow leader's handover took two more of its turns](bugs/replication/slow-leaders-handover-is-slow-too.md)
 - [A SIGTERM amid a handback left lanes without an owner](bugs/replication/stop-amid-a-handback.md)
 - [One receiver that kept failing held up other sends](bugs/replication/stuck-receiver.md)
 - [A token from a fast clock outlived its writes](bugs/replication/token-from-a-fast-clock.md)

@@ -27,6 +27,8 @@ Models left these while testing or fixing. None has a script yet. "Seen" means t
 
 ## Backups and imports
 
+- Seen: a key that has expired but has yet to be deleted makes a whole restore refuse a new cluster.
+- Chosen restores and exports still hold a user whole in memory. So does any restore, for one huge collection.
 - A restored copy that leaves out a standby node may dial the real one for its status.
 - Seen once, with stepped clocks: `backup create` named a moment 1 ms before the first that could be restored, so `restore --at` refused it.
 - An import without the `admin` right, into one shard and through its leader, dies with that node.
@@ -64,3 +66,30 @@ Models left these while testing or fixing. None has a script yet. "Seen" means t
 - Seen: Lua's `string.format` differs from Valkey's for infinities, huge numbers and `-0.0`.
 - `XREAD BLOCK` with `+` on an empty stream may give only the last of several new entries, as it would if it had come after them.
 - An unknown library that routes each step of a transaction anew, and takes a new map after a `WATCH` that was passed on, would run unguarded. We know none.
+- After an `info` among a nameless connection's first four requests, as typed into redis-cli, that connection's `HS.DO` is refused as ioredis's.
+- A gap that comes while a Go consumer's `OnGap` runs is ended by the same `StartOver`, unreported.
+- In `closing`'s model, several redis-py connections whose pipelines halt for over a second can keep a stop going for its whole two minutes (seed 148 of `TestAStopWaitsForRedisPyHoweverItHalts`). The node then drops what is left, so writes could repeat.
+- A former leader cannot repeat its forwarded calls, so a handover while their link is stuck fails them.
+- go-redis 9.24 reloads its map on an `SMIGRATED` push, and resends nothing. That may be the safe way to have it follow leads on its defaults.
+
+## The simulation
+
+- Seen: seed 161 of `TestSeeds` at cccc459f, and 710031 at dd1f7b74, answered a write after 1.82 to 1.83 s amid many faults. Later timing hides both, and neither was traced.
+- Seen: seed 177 of the splits stalled at d23c832f. That and the six stalled seeds of bc403bae are untraced.
+- Seen: `TestLeadThatSlowsWhoeverHasItSeldomMoves` fails in one other seed of six.
+- A runner that wins an election and gives way before it serves counts as no handover. If it did, `TestADeadNodesLeadsSpreadOverItsRegion` would count 4 or 5 against its limit of 3.
+- The undated seed of `TestAChildThatIsStartedTwiceKeepsItsSecondHistory` stops the shard, its parent included, so only a dated one is run.
+- Pub/sub, fields' expiry and the audit trail are not in `homestead verify`, and the last two are not in the simulation.
+
+## Speed
+
+- A sync of the log takes 1.4 to 2 ms where the emulated disk asks for 0.6. That disk sleeps and then copies into memory. Two thirds of a sync's bytes are not awaited, and the third member's batch could leave after the sync has begun.
+- A traveller's batch gets a round of its own, which doubles a European node's syncs. Shards on different reactors still send a frame each.
+- Go's scheduler takes 3 to 5% of the CPU. The suspects are `pace.Breathe`, the gauge of stalls and `diskem.block`.
+- Frames between regions cross twice while a link is lossy: 3 to 4% of the shop's CPU, and half its bytes. `UDP_GRO` has run only on loopback.
+- A write's own path, from the socket to the log's entry, has had no work. Its header is looked up twice.
+- Merges read one block of 4 KiB a system call. Collecting decodes dead orders whole. A checkpoint walks a memtable twice. A follower's orders and `ONCE` ids could go from its backlog straight to their files.
+- Far regions' leaders cache every new order, though few are read there.
+- Passing a request on costs 1.4 to 1.6 times the direct run. Twice Valkey's rate without pipelines is below an echo server's floor over loopback.
+- In a flood, reads share a line of tasks with writers' connections. A region that is far behind is never sent a copy in place of its missed entries.
+- The generator is 11% cheaper, where a third was wanted. On `trips.json` at 400,000 it sends over 10 ms late. `bench` preloads large carts into history, so runs under 20 s overstate applying.
