@@ -13,7 +13,7 @@ import (
 	"github.com/homestead-db/homestead/internal/redis/resp"
 )
 
-// maxUnreadBytes of messages may wait for a subscriber, while half the budget is free.
+// maxUnreadBytes of messages may wait for a subscriber.
 const maxUnreadBytes = 32 << 20
 
 // sink presents a connection to its subscriber. It is closed without a word, as libraries take an error for some request's reply.
@@ -22,10 +22,10 @@ type sink struct{ *conn }
 func (s sink) End() { s.stopReading() }
 
 func (s sink) Push(message, resp3 []byte) bool {
-	limit := maxUnreadBytes
-	if b := s.server.budget; b.Free() < b.Used() { // the rest is for requests
-		limit = budget.AllowanceBytes
-	}
+	// Half the budget is for requests. The limit is what is left of the other half, so
+	// those with the most unread go first, and leave the rest about as much room as they held.
+	b := s.server.budget
+	limit := int(min(max((b.Free()-b.Used())/2, budget.AllowanceBytes), maxUnreadBytes))
 	if s.identity.Load().resp3 {
 		message = resp3
 	}

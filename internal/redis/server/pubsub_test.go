@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/homestead-db/homestead/internal/base/budget"
 	"github.com/homestead-db/homestead/internal/redis/access"
 )
 
@@ -42,6 +43,24 @@ func TestASubscriberThatMayHaveMissedAMessageIsClosed(t *testing.T) {
 	r.dial().play("PUBLISH a later -> …")
 	p.expectEnd()
 	r.dial().play(`SUBSCRIBE a -> ["subscribe" "a" 1]`)
+}
+
+func TestStalledSubscribersAreClosedBeforeOneThatReads(t *testing.T) {
+	t.Parallel()
+	const stalled = 8
+	r := startRig(t, func(o *Options, _ *limits) { o.Budget = budget.New(16 << 20) })
+	for range stalled {
+		r.dial().play(`SUBSCRIBE busy{x} -> ["subscribe" "busy{x}" 1]`)
+	}
+	reader, publisher, text := r.dial(), r.dial(), strings.Repeat("x", budget.AllowanceBytes+1)
+	reader.play(`SUBSCRIBE own{x} -> ["subscribe" "own{x}" 1]`)
+	for r.hub.Stats().Lost < stalled {
+		publisher.send("PUBLISH busy{x} "+text, "PUBLISH own{x} "+text)
+		publisher.expect("…", "1")
+		if _, err := reader.next(); err != nil {
+			t.Fatalf("the subscriber that reads was closed: %v", err)
+		}
+	}
 }
 
 func TestPatternsLimitChannels(t *testing.T) {
