@@ -445,6 +445,30 @@ func TestAnImportsVerdictIsTrue(t *testing.T) {
 		m.start().expect(true, equals)
 	}, "--enable-debug-command", "yes")
 
+	// One key is slow to read, so some hashes go with their last field during each walk.
+	endHashes := func(m *move, prefix string, edit func(reply string) string) {
+		for i := range 300 {
+			m.there("HSETEX", fmt.Sprint(prefix, i), "PX", 100*(i+1), "FIELDS", 1, "line", 1)
+		}
+		m.interpose(func(words []string, reply string) string {
+			if words[0] == "dump" && words[1] == prefix+"slow" {
+				time.Sleep(500 * time.Millisecond)
+			}
+			return edit(reply)
+		})
+		m.there("SET", prefix+"slow", 1)
+	}
+	w.runMove("hashes keep going with their last field", func(m *move) {
+		endHashes(m, "hold:", func(reply string) string { return reply })
+		m.start().expect(true, equals)
+	})
+
+	w.runMove("the source's scan hides a key while hashes go", func(m *move) {
+		m.there("MSET", "line:shown", 1, "line:hides", 1)
+		endHashes(m, "line:", func(reply string) string { return strings.ReplaceAll(reply, "hides", "shown") })
+		m.start().expect(false, "the source counts").neverSaid(equals)
+	})
+
 	w.runMove("the source is a replica that is not in sync", func(m *move) {
 		primary := valkeytest.Start(m, "--repl-diskless-sync-delay", "1000")
 		m.must(primary.Set(m.Context(), "replicated", 1, 0).Err())

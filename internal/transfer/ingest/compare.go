@@ -2,13 +2,17 @@ package ingest
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
+	"sync"
 
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/homestead-db/homestead/internal/base/progress"
+	"github.com/homestead-db/homestead/internal/redis/rdb"
 	"github.com/homestead-db/homestead/internal/transfer/load"
 )
 
@@ -17,8 +21,12 @@ type comparison struct {
 	differing findings
 	// These have the hashes of the source's keys.
 	lasting, expiring set[uint64]
-	// countsFields says that the source counts a hash as expiring if a field does.
-	countsFields bool
+	// source is nil for a file.
+	source *load.Server
+
+	// ending has the hashes that will go with their last field, and when. Valkey and Redis count those as lasting until then.
+	mu     sync.Mutex
+	ending map[string]int64
 }
 
 func (c *comparison) differs(name []byte, how string) {
@@ -31,12 +39,55 @@ func (c *comparison) count(items ...*load.Item) {
 	for _, item := range items {
 		switch {
 		case c == nil || item == nil || !item.Exists():
-		case item.ExpiresAt == 0 && (!c.countsFields || !item.FieldsExpire()):
-			c.lasting.put(xxhash.Sum64(item.Key), true)
-		default:
+		case item.ExpiresAt != 0 || c.source != nil && c.source.IsHomestead() && item.FieldsExpire():
 			c.expiring.put(xxhash.Sum64(item.Key), true)
+		default:
+			c.lasting.put(xxhash.Sum64(item.Key), true)
+			c.noteEnd(&item.Entry)
 		}
 	}
+}
+
+func (c *comparison) noteEnd(e *rdb.Entry) {
+	life := lifeOf(e)
+	if c.source == nil || e.Type != rdb.Hash || life == math.MaxInt64 {
+		return
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.ending[string(e.Key)] = life
+}
+
+// ended returns the hashes whose last field is due. The source counts each until it gets round to deleting it.
+func (c *comparison) ended() (keys [][]byte) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for key, life := range c.ending {
+		if life <= c.source.Clock().Latest() {
+			keys = append(keys, []byte(key))
+		}
+	}
+	return keys
+}
+
+// forgetEnded takes out those that the source has deleted, lest they stand in for keys that it hides.
+func (c *comparison) forgetEnded(ctx context.Context) error {
+	const batch = 1000
+	for keys := range slices.Chunk(c.ended(), batch) {
+		items, err := c.source.Read(ctx, keys)
+		if err != nil {
+			return err
+		}
+		c.mu.Lock()
+		for _, item := range items {
+			if !item.Exists() {
+				delete(c.ending, string(item.Key))
+				c.lasting.put(xxhash.Sum64(item.Key), false)
+			}
+		}
+		c.mu.Unlock()
+	}
+	return nil
 }
 
 // compare succeeds after a walk that had nothing to mend, and that met as many keys as the source says it has.
@@ -47,12 +98,15 @@ func (p *pass) compare(catchUp func() ([]*load.Part, error)) error {
 	before, err := catchUp()
 	// What a following import finds at first may have changed long ago, without a notice.
 	for last := p.CutOver == nil; err == nil; last = true {
-		c := &comparison{countsFields: p.source.server() != nil && p.source.server().IsHomestead()}
+		c := &comparison{source: p.source.server(), ending: map[string]int64{}}
 		p.comparison.Store(c)
 		if err := p.walk("Comparing"); err != nil {
 			return err
 		}
 		after, err := catchUp()
+		if err == nil {
+			err = c.forgetEnded(p.crew.ctx)
+		}
 		if err != nil {
 			return err
 		}
@@ -86,7 +140,8 @@ func (j *job) requireNoDifference(c *comparison) error {
 }
 
 func (j *job) requireCount(c *comparison, stated load.Count, reaps bool) error {
-	if lasting, expiring := c.lasting.size(), c.expiring.size(); lasting != stated.Keys-stated.Expiring || reaps && expiring < stated.Expiring {
+	lasting, expiring := c.lasting.size(), c.expiring.size()
+	if gone := lasting - (stated.Keys - stated.Expiring); gone < 0 || gone > int64(len(c.ended())) || reaps && expiring < stated.Expiring {
 		return fmt.Errorf("the source counts %s, of which %d expire, but the import found %d, of which %d do. Either it hides some, or it is being written to; %s",
 			progress.Keys(stated.Keys), stated.Expiring, lasting+expiring, expiring, j.advice())
 	}
