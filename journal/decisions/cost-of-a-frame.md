@@ -59,6 +59,16 @@ Now that ends as soon as the second region is overdue itself. In the simulation 
 
 A late round also put small records into one Raft entry of over 256 KiB. For 1.5 s that leader's appends then took the connection for large frames, with a copy and another thread at each end. That was a third to two thirds of the bytes inside a region. Now only a large record makes a large entry. Its gain was not timed by itself: an overloaded run afterwards still copied frames for 0.5% of its CPU, as a late batch can be large alone.
 
+### Other workloads
+
+One run of each, at 100,000 operations a second with 30,000 users, for 10 s. The later build also has PGO and [fewer rounds](rounds.md), so this shows only that nothing much was lost. No answer was wrong, and none refused.
+
+| p99, ms: before; after | Home writes | Travellers' writes | Reads |
+|---|---|---|---|
+| `new-users.json` | 90; 82 | 161; 151 | 8.0; 6.8 |
+| `trips.json` | 83; 81 | 195; 195 | 8.2; 6.8 |
+| `loss.json` | 79; 80 | 192; 194 | 5.5; 7.2 |
+
 ## Why far regions need their repeats
 
 Repeating only to the partner had made the p99 worse. A partner accepts an entry only once it holds the handoff that the entry names, and the lane's later entries wait behind it. That handoff often comes over a far link, behind all of its lane's earlier entries. So one lost packet there stops **every home write** of another lane.
