@@ -168,6 +168,7 @@ This index is generated from the files' titles, by `go test ./test/manual -updat
 - [Review of the fixes of lost writes after v0.8.0](reviews/review-of-the-fixes-after-v0.8.0.md)
 - [A review of the write path](reviews/review-of-the-write-path.md)
 - [Trying to get a wrong answer from the tiers, plain reads, saving and bulk loads](reviews/review-of-tiers-and-reads.md)
+- [Splits, expiring fields, pub/sub and the audit trail, on real nodes](reviews/splits-fields-and-pubsub.md)
 - [Trying the two-tier store](reviews/store-review.md)
 - [Three fault scripts had stopped reaching their faults](reviews/void-fault-scripts.md)
 - [Splitting shards, and speed work, that did not land](reviews/work-that-did-not-land.md)
@@ -439,6 +440,7 @@ This index is generated from the files' titles, by `go test ./test/manual -updat
 - [A new feed with a snapshot gave a gap at every start](bugs/events/snapshot-feed-gives-endless-gaps.md)
 - [A snapshot missed a slow write](bugs/events/snapshot-misses-a-slow-write.md)
 - [A split transaction sent money without its debit](bugs/events/split-transaction-sends-without-its-debit.md)
+- [Stalled subscribers got healthy ones closed](bugs/events/stalled-subscribers-close-the-others.md)
 - [A feed that was gone gave nil](bugs/events/vanished-feed-gives-nil.md)
 - [A key's version fell, with no gap](bugs/events/versions-fell-without-a-gap.md)
 - [Waiters with different keys were served out of order](bugs/events/waiters-served-out-of-order.md)
@@ -735,6 +737,7 @@ This index is generated from the files' titles, by `go test ./test/manual -updat
 - [A following import lost a key that was renamed to its tagged name](bugs/transfer/follow-loses-a-key-that-gets-its-tag.md)
 - [A following import missed what consumers did](bugs/transfer/follow-misses-consumer-groups.md)
 - [A following import missed SWAPDB](bugs/transfer/follow-misses-swapdb.md)
+- [An import never finished while hashes went with their last field](bugs/transfer/hashes-that-go-with-their-last-field.md)
 - [An import's --homes removed pins](bugs/transfer/homes-removes-pins.md)
 - [An import dropped the keys of a source with a slow clock](bugs/transfer/import-from-a-slow-clock.md)
 - [An import deleted its copies when the source came back empty](bugs/transfer/import-from-an-emptied-server.md)

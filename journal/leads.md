@@ -93,3 +93,9 @@ Models left these while testing or fixing. None has a script yet. "Seen" means t
 - Passing a request on costs 1.4 to 1.6 times the direct run. Twice Valkey's rate without pipelines is below an echo server's floor over loopback.
 - In a flood, reads share a line of tasks with writers' connections. A region that is far behind is never sent a copy in place of its missed entries.
 - The generator is 11% cheaper, where a third was wanted. On `trips.json` at 400,000 it sends over 10 ms late. `bench` preloads large carts into history, so runs under 20 s overstate applying.
+
+## Splits and pub/sub
+
+- Seen on a very crowded host, and not traced: 131,280 unknown outcomes in one recorded run across two splits, 40 s of refusals after another's second split, and `UNKNOWN` for a small `PUBLISH` behind four of 8 MB.
+- Seen: a gateway of v0.8.0 that starts after a split says that the cluster has not been founded.
+- With about 1,000 stalled subscribers at once, a burst of 32 KiB can still close a healthy one.
