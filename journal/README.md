@@ -166,6 +166,7 @@ This index is generated from the files' titles, by `go test ./test/manual -updat
 - [A second reading of the tests that changed after v0.7.0](reviews/review-of-tests-changed-since-v0.7.0.md)
 - [A second reading of the tests that changed since v0.8.0](reviews/review-of-tests-changed-since-v0.8.0.md)
 - [Review of the fixes of lost writes after v0.8.0](reviews/review-of-the-fixes-after-v0.8.0.md)
+- [A tester's check of the speed work, splits, pub/sub and fields that expire](reviews/review-of-the-speed-work-and-new-features.md)
 - [A review of the write path](reviews/review-of-the-write-path.md)
 - [Trying to get a wrong answer from the tiers, plain reads, saving and bulk loads](reviews/review-of-tiers-and-reads.md)
 - [Splits, expiring fields, pub/sub and the audit trail, on real nodes](reviews/splits-fields-and-pubsub.md)

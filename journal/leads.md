@@ -20,6 +20,7 @@ Models left these while testing or fixing. None has a script yet. "Seen" means t
 
 ## Regions and upgrades
 
+- Seen once: under large values, 1% loss and overload, a returning region [twice sealed its lane for a planned takeover that it did not finish](reviews/review-of-the-speed-work-and-new-features.md). The lane had no owner for 5 and 7 s.
 - `homestead nodes drain` exits if its node is silent for 3 s. The drain goes on.
 - Seen: `TestRegionCatchesUpOverSlowLinksWithoutWaste` takes 15.5 to 18 s by its seed, and allows 17.5, so any change may fail it.
 - Seen: `TestRegionsCellsTakeTurnsToCopy` fails in 9 of 57 seeds, as two cells copy over one link at once. Its own seed passes, but any change in the size of messages may fail it.
@@ -68,7 +69,7 @@ Models left these while testing or fixing. None has a script yet. "Seen" means t
 - An unknown library that routes each step of a transaction anew, and takes a new map after a `WATCH` that was passed on, would run unguarded. We know none.
 - After an `info` among a nameless connection's first four requests, as typed into redis-cli, that connection's `HS.DO` is refused as ioredis's.
 - A gap that comes while a Go consumer's `OnGap` runs is ended by the same `StartOver`, unreported.
-- In `closing`'s model, several redis-py connections whose pipelines halt for over a second can keep a stop going for its whole two minutes (seed 148 of `TestAStopWaitsForRedisPyHoweverItHalts`). The node then drops what is left, so writes could repeat.
+- After a long stall, a request on a connection that was accepted meanwhile counts as new, and may be answered late.
 - A former leader cannot repeat its forwarded calls, so a handover while their link is stuck fails them.
 - go-redis 9.24 reloads its map on an `SMIGRATED` push, and resends nothing. That may be the safe way to have it follow leads on its defaults.
 
@@ -78,7 +79,6 @@ Models left these while testing or fixing. None has a script yet. "Seen" means t
 - Seen: seed 177 of the splits stalled at d23c832f. That and the six stalled seeds of bc403bae are untraced.
 - Seen: `TestLeadThatSlowsWhoeverHasItSeldomMoves` fails in one other seed of six.
 - A runner that wins an election and gives way before it serves counts as no handover. If it did, `TestADeadNodesLeadsSpreadOverItsRegion` would count 4 or 5 against its limit of 3.
-- The undated seed of `TestAChildThatIsStartedTwiceKeepsItsSecondHistory` stops the shard, its parent included, so only a dated one is run.
 - Pub/sub, fields' expiry and the audit trail are not in `homestead verify`, and the last two are not in the simulation.
 
 ## Speed

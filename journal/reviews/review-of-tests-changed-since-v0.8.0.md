@@ -49,3 +49,7 @@ Every test from which a line was taken was compared with its former self. Those 
 | The tests of a connection's input | Moved to `inbound`, and as strict. One has its own copy of the second that a request may wait, and so would not follow a change of that. |
 | `TestADeadNodesLeadsSpreadOverItsRegion` | Unchanged, but **it sees less.** An heir that gives way before it serves is not counted as a handover. If it were, there would be four or five, against a limit of three. The limit of 700 ms without a write still covers what users notice. |
 | `TestAStopHarmsNoStockClient` | New, and **eased after it failed.** Its redis-py halts for 200 ms, where it first did for 1.45 s. With such halts a stop can use up its two minutes, and `TestAStopWaitsForRedisPyHoweverItHalts` does not ask that it ends. |
+
+## Failures on a very crowded host
+
+A run of CI at cccc459f shared 32 cores with a load of 300, and was stopped after 20 minutes. By then these had failed: `TestClientsThatSendOnlyTransactionsOutliveANode`, `TestALargeWriteIsRefusedOnlyWhileItsLinksAreNarrow`, `TestStartsEmptySaysHealthy`, `TestANodeDiesOrFreezes`, and three tests of full disks. Those whose logs were read show syncs of over a second, leaders without a quorum and takeovers with no fault. None was changed. Two more failures were real: a test of `host` without a cluster, since mended, and seed 161 of `TestSeeds`, which is among [the leads](../leads.md#the-simulation).
