@@ -20,6 +20,7 @@ const (
 	// The balancer checks every healthInterval, and wants two passes in a row.
 	healthInterval = time.Second
 	// It sends a region callers in proportion to its healthy nodes, and all of them once wholeShare of those are.
+	// That is how Envoy fails back to a priority level, but a little sooner: its default share is 1/1.4.
 	wholeShare = 2.0 / 3
 )
 

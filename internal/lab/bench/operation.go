@@ -256,7 +256,7 @@ func (w *worker) sample(op *operation, answered bool, at time.Duration) {
 	}
 	scheduled := op.scheduled - w.origin
 	w.samples = append(w.samples, results.Sample{
-		Scheduled: scheduled, Wait: wait, Late: op.late, Class: op.class, Region: op.note.Region,
+		Scheduled: scheduled, Wait: wait, Late: op.late, Backoff: op.due - op.scheduled, Class: op.class, Region: op.note.Region,
 		Condition: w.timeline.condition(op.phase, op.note.Region, scheduled, at-w.origin),
 	})
 }

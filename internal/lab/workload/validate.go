@@ -199,8 +199,13 @@ func (w *Workload) validatePass(p *problems) {
 	optional("recover_s", pass.RecoverSeconds, MaxSeconds)
 	optional("flood_load", pass.FloodLoad, 1000)
 	optional("settle_s", pass.SettleSeconds, MaxSeconds)
+	optional("flood_read_p99_ms", pass.FloodReadP99Millis, maxMillis)
+	optional("flood_write_p99_ms", pass.FloodWriteP99Millis, maxMillis)
+	optional("return_read_p99_ms", pass.ReturnReadP99Millis, maxMillis)
+	p.require(len(w.Faults) > 0 || pass.ReturnReadP99Millis == nil, "pass.return_read_p99_ms needs a fault")
 	floods := slices.ContainsFunc(w.Phases, func(phase Phase) bool { return phase.Flood })
 	p.require(floods || pass.FloodLoad == nil && pass.SettleSeconds == nil, "pass.flood_load and pass.settle_s need a phase that is a flood")
+	p.require(floods || pass.FloodReadP99Millis == nil && pass.FloodWriteP99Millis == nil, "pass.flood_read_p99_ms and pass.flood_write_p99_ms need a phase that is a flood")
 	p.require(pass.Incidents == nil || *pass.Incidents >= 0, "pass.incidents must not be negative")
 	p.require(pass.HomeWriteP99Millis == nil || len(pass.HomeWriteP99Millis) == len(w.Regions),
 		"pass.home_write_p99_ms must have a limit or null for each region")

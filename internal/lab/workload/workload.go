@@ -141,6 +141,11 @@ type Pass struct {
 	// soon after it the usual limits must hold again.
 	FloodLoad     *float64 `json:"flood_load,omitempty"`
 	SettleSeconds *float64 `json:"settle_s,omitempty"`
+	// These limit the attempts that a flood admits.
+	FloodReadP99Millis  *float64 `json:"flood_read_p99_ms,omitempty"`
+	FloodWriteP99Millis *float64 `json:"flood_write_p99_ms,omitempty"`
+	// ReturnReadP99Millis limits the reads of every second from the end of a fault. Nothing waives it.
+	ReturnReadP99Millis *float64 `json:"return_read_p99_ms,omitempty"`
 	// Incidents limits elections, takeovers and unknown outcomes together.
 	Incidents *int64 `json:"incidents,omitempty"`
 	// DegradedHomeWriteP99Millis gives, for a fault's target, each region's

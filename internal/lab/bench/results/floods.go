@@ -1,6 +1,7 @@
 package results
 
 import (
+	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -15,21 +16,34 @@ const settledSeconds = 3
 type Completed struct {
 	Reads  int64 `json:"reads"`
 	Writes int64 `json:"writes"`
+	// In a flood, these hold the waits of the attempts that were answered, without the refused ones before them.
+	AdmittedReads  Histogram `json:"admitted_reads,omitzero"`
+	AdmittedWrites Histogram `json:"admitted_writes,omitzero"`
 }
 
-// complete counts a request that was answered at the given time.
-func (r *Recording) complete(class Class, at time.Duration) {
+func (c *Completed) add(other *Completed) {
+	c.Reads, c.Writes = c.Reads+other.Reads, c.Writes+other.Writes
+	c.AdmittedReads.Add(&other.AdmittedReads)
+	c.AdmittedWrites.Add(&other.AdmittedWrites)
+}
+
+// complete counts a request that was answered at the given time, by an attempt that took so long.
+func (r *Recording) complete(class Class, at, attempt time.Duration) {
 	if r.Completed == nil {
 		r.Completed = make([]Completed, len(r.Workload.Phases))
 	}
 	left := at.Seconds()
 	for i := 0; i < len(r.Completed) && left >= 0; i++ {
-		switch left -= r.Workload.Phases[i].Seconds; {
-		case left >= 0:
-		case class == Read:
-			r.Completed[i].Reads++
-		default:
-			r.Completed[i].Writes++
+		phase, c := &r.Workload.Phases[i], &r.Completed[i]
+		if left -= phase.Seconds; left >= 0 {
+			continue
+		}
+		count, admitted := &c.Writes, &c.AdmittedWrites
+		if class == Read {
+			count, admitted = &c.Reads, &c.AdmittedReads
+		}
+		if *count++; phase.Flood {
+			admitted.Record(max(attempt, 0))
 		}
 	}
 }
@@ -41,6 +55,9 @@ type Flood struct {
 	// These two are what was completed, as multiples of the run's rate at load 1.
 	ReadLoad  float64 `json:"completed_read_load"`
 	WriteLoad float64 `json:"completed_write_load"`
+	// These two leave out the attempts that were refused, and the pauses before retries.
+	AdmittedReads  Waits `json:"admitted_reads"`
+	AdmittedWrites Waits `json:"admitted_writes"`
 	// SettledSeconds is how long after its end the usual limits held again, if they did.
 	SettledSeconds *float64 `json:"settled_s"`
 }
@@ -54,6 +71,7 @@ func (r *Recording) floods(series []Point) (floods []Flood) {
 		reads, writes := float64(r.Completed[i].Reads)/phase.Seconds, float64(r.Completed[i].Writes)/phase.Seconds
 		writeRate := r.Rate / (1 + w.ReadsPerWrite)
 		f := Flood{Phase: i, OpsPerSecond: math.Round(reads + writes), WriteLoad: writes / writeRate}
+		f.AdmittedReads, f.AdmittedWrites = r.Completed[i].AdmittedReads.Waits(), r.Completed[i].AdmittedWrites.Waits()
 		if w.ReadsPerWrite > 0 {
 			f.ReadLoad = reads / (r.Rate - writeRate)
 		}
@@ -87,6 +105,8 @@ func (r *Recording) judgeFlood(v *verdict, f Flood) {
 			v.fail("phases[%d] completed reads at a load of %.2f, under the limit of %g", f.Phase, f.ReadLoad, *least)
 		}
 	}
+	v.p99(fmt.Sprintf("the reads that phases[%d] admitted", f.Phase), f.AdmittedReads.P99, w.Pass.FloodReadP99Millis)
+	v.p99(fmt.Sprintf("the writes that phases[%d] admitted", f.Phase), f.AdmittedWrites.P99, w.Pass.FloodWriteP99Millis)
 	if limit := w.Pass.SettleSeconds; limit != nil && (f.SettledSeconds == nil || *f.SettledSeconds > *limit) {
 		v.fail("within the limits %s after phases[%d], over the limit of %g s", showSeconds(f.SettledSeconds), f.Phase, *limit)
 	}

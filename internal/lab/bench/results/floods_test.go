@@ -44,6 +44,26 @@ func TestAFloodIsJudgedByWhatItCompletesAndHowSoonItIsOver(t *testing.T) {
 	}
 }
 
+func TestAFloodsAdmittedAttemptsAreTimedWithoutTheirBackoff(t *testing.T) {
+	recording := record(workload.Pass{}, func(*Sample) {})
+	recording.Workload.Phases[0].Flood, recording.Workload.Pass.FloodReadP99Millis, recording.Workload.Pass.FloodWriteP99Millis = true, new(20.0), new(120.0)
+	other := &Recording{Workload: recording.Workload}
+	recorder := NewRecorder(other, time.Now(), io.Discard)
+	recorder.Submit([]Sample{
+		{Class: Read, Wait: 510 * time.Millisecond, Backoff: 500 * time.Millisecond},
+		{Class: Read, Wait: Refused},
+		{Class: HomeWrite, Wait: 130 * time.Millisecond},
+	})
+	recorder.Close()
+	if err := recording.Merge(other); err != nil {
+		t.Fatal(err)
+	}
+	report := recording.Report()
+	if len(report.Failures) != 1 || !strings.Contains(report.Failures[0], "writes that phases[0] admitted") || !strings.Contains(report.Text(), "admitted: reads 10.0, writes 130.0") {
+		t.Errorf("got %s", report.Text())
+	}
+}
+
 func TestIncidentsFailARun(t *testing.T) {
 	recording := recordFlood(1.5)
 	recording.Totals, recording.Unknown = Totals{Elections: 1, Takeovers: 2}, 4

@@ -167,6 +167,17 @@ func (r *Report) printSummary(p *page) {
 	p.line("summary  refused: %d reads (%.3f%%), %d writes (%.3f%%); %d retries",
 		r.Reads.Refused, share(r.Reads), r.Writes.Refused, share(r.Writes), r.Retries)
 	p.line("summary  cores: %s, generator %.1f, stolen %s", servers, r.GeneratorCores, stolen)
+	for _, f := range r.Floods {
+		p.line("summary  flood: a load of %.2f in reads and %.2f in writes was served; p99 ms of those admitted: reads %s, writes %s",
+			f.ReadLoad, f.WriteLoad, f.AdmittedReads.P99, f.AdmittedWrites.P99)
+	}
+	for i, f := range r.Recoveries[:min(len(r.Recoveries), len(r.Aftermaths)/2)] {
+		for edge, writable := range []*float64{f.WritableSeconds, f.WritableAgainSeconds} {
+			a := r.Aftermaths[2*i+edge]
+			p.line("summary  %s: writable in %s; %d refused, none after %.0f s; p99 ms of the worst second: reads %s, and once recovered %s, writes %s",
+				a.edge(), showSeconds(writable), a.Refused, a.RefusedUntilSeconds, a.ReadP99, a.RecoveredReadP99, a.RecoveredWriteP99)
+		}
+	}
 }
 
 func showSeconds(seconds *float64) string {

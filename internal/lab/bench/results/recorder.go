@@ -19,6 +19,7 @@ type Sample struct {
 	Scheduled time.Duration // since the measurement began; negative in the warm-up
 	Wait      time.Duration
 	Late      time.Duration // from its schedule to its first attempt; Refused if it had none
+	Backoff   time.Duration // the part of Wait that passed before its last attempt was due
 	Condition Condition
 	Class     Class
 	Region    uint8
@@ -87,7 +88,7 @@ func (r *Recorder) record(batch []Sample) {
 		}
 		r.latest.lateness.Record(s.Late)
 		if s.Class != Probe && s.Wait != Refused {
-			r.recording.complete(s.Class, s.Scheduled+s.Wait)
+			r.recording.complete(s.Class, s.Scheduled+s.Wait, s.Wait-s.Backoff)
 		}
 		if s.Scheduled < 0 {
 			continue

@@ -240,12 +240,11 @@ func (r *Recording) Merge(other *Recording) error {
 		into.Disturbed = into.Disturbed || from.Disturbed
 		into.pack()
 	}
-	for i, from := range other.Completed {
+	for i := range other.Completed {
 		if i == len(r.Completed) {
 			r.Completed = append(r.Completed, Completed{})
 		}
-		r.Completed[i].Reads += from.Reads
-		r.Completed[i].Writes += from.Writes
+		r.Completed[i].add(&other.Completed[i])
 	}
 	for i, stolen := range other.Stolen {
 		if i == len(r.Stolen) {

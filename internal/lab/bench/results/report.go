@@ -24,6 +24,7 @@ type Report struct {
 	WorstWindow Window          `json:"worst_window"`
 	Floods      []Flood         `json:"floods,omitempty"`
 	Recoveries  []Recovery      `json:"recoveries,omitempty"`
+	Aftermaths  []Aftermath     `json:"aftermaths,omitempty"` // two for each fault
 
 	SafetyViolations int64 `json:"safety_violations"`
 	Counts
@@ -176,7 +177,7 @@ func (r *Recording) Report() *Report {
 	for _, second := range r.Seconds {
 		report.Series = append(report.Series, Point{Reads: second.Reads.Waits(), Writes: second.Writes.Waits()})
 	}
-	report.Floods = r.floods(report.Series)
+	report.Floods, report.Aftermaths = r.floods(report.Series), r.aftermaths(report.Series)
 	r.reportServers(report)
 	r.reportStolen(report)
 	var undisturbed Window

@@ -59,6 +59,9 @@ func (r *Recording) judge(report *Report, worstUndisturbed Window) {
 	for _, flood := range report.Floods {
 		r.judgeFlood(&v, flood)
 	}
+	for _, aftermath := range report.Aftermaths {
+		r.judgeAftermath(&v, aftermath)
+	}
 	incidents := r.Unknown + int64(max(r.Totals[Elections]-r.Totals[Handovers], 0)+r.Totals[Takeovers])
 	if limit := pass.Incidents; limit != nil && incidents > *limit {
 		v.fail("there were %d elections, takeovers and unknown outcomes, over the limit of %d", incidents, *limit)
