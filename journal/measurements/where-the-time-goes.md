@@ -91,3 +91,7 @@ My guess had been that six cores would carry the burst, and that stolen time wou
 1. Machines mostly waited, so change how they coordinate first: fewer and longer passes, fewer threads that wake together, and no shard's applying on the path of its reads and commits.
 2. Then give each less to do. Checkpoints, merges and applying are 37% of a node's CPU in the burst, and every copy repeats them.
 3. Leads must stay put when every node is busy, and a returning region must catch up as fast as its idle cores allow.
+
+## A quarter of the load, after the first redesigns
+
+**The question.** Rounds on a shared beat, followers' backlogs and steadier leads were all timed on one host, where a thread never waits long for a core and no node has a disk of its own. Do they end the refusals that separate machines showed, with a region away and in the burst? If not, what do the nodes that refuse wait for? One host has no room for 10 million users. Twelve nodes of six cores and four generators carry the same load for each node as the full run, so they are the smallest cluster that can tell.
