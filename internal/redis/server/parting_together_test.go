@@ -140,7 +140,7 @@ func TestAStopDoesNotWaitForAllStandaloneLoadersAtOnce(t *testing.T) {
 func TestAClosedNodeGreetsRedisPyOnlyAtThePortThatItsMapHasToSpare(t *testing.T) {
 	r := startRoutedRig(t, nil)
 	r.backend.setLayout(true, func(topology.Shard) topology.NodeID { return r.options.Self.ID })
-	r.dialAs("redis-py").play(`CLUSTER SLOTS -> [[0 16383 ["127.0.0.1" 13 "…" []]] [0 0 ["127.0.0.1" 13 "…" []] ["127.0.0.1" 3 "…" []]]]`)
+	r.dialAs("redis-py").play(`CLUSTER SLOTS -> [[0 16383 ["127.0.0.1" 13 "…" []]] [0 0 ["127.0.0.1" 13 "…" []] ["127.0.0.1" "03" "…" []]]]`)
 	for shard := range topology.Shard(r.backend.cluster.Shards) {
 		r.backend.turn(shard, 1, 1, topology.Settled)
 	}
@@ -153,7 +153,7 @@ func TestAClosedNodeGreetsRedisPyOnlyAtThePortThatItsMapHasToSpare(t *testing.T)
 	r.dialAs("go-redis")
 	for range 2 { // as each of a host's processes does
 		began := poll.Now()
-		r.anyKey.dialNamed("redis-py").play(`CLUSTER SLOTS -> [[0 16383 ["127.0.0.1" 11 "…" []]] [0 0 ["127.0.0.1" 11 "…" []] ["127.0.0.1" 1 "…" []]]]`)
+		r.anyKey.dialNamed("redis-py").play(`CLUSTER SLOTS -> [[0 16383 ["127.0.0.1" 11 "…" []]] [0 0 ["127.0.0.1" 11 "…" []] ["127.0.0.1" "01" "…" []]]]`)
 		if took := poll.Now() - began; took < 250*time.Millisecond {
 			t.Errorf("the map came after %v, before a failed pipeline would ask too", took)
 		}
@@ -166,5 +166,5 @@ func TestRedisPyKnowsOtherNodesThoughOneHasAllSlots(t *testing.T) {
 	layout := *r.backend.Layout()
 	layout.Running = []topology.Endpoint{portOf(1, 10), portOf(3, 10), portOf(2, 10)}
 	r.backend.layout.Store(&layout)
-	r.dialAs("redis-py").play(`CLUSTER SLOTS -> [[0 16383 ["127.0.0.1" 13 "…" []]] [0 0 ["127.0.0.1" 13 "…" []] ["127.0.0.1" 3 "…" []] ["127.0.0.1" 1 "…" []] ["127.0.0.1" 2 "…" []]]]`)
+	r.dialAs("redis-py").play(`CLUSTER SLOTS -> [[0 16383 ["127.0.0.1" 13 "…" []]] [0 0 ["127.0.0.1" 13 "…" []] ["127.0.0.1" "03" "…" []] ["127.0.0.1" "01" "…" []] ["127.0.0.1" "02" "…" []]]]`)
 }

@@ -108,7 +108,7 @@ func TestWithoutClusterPortsAMapNamesOnlyThePortThatIsAsked(t *testing.T) {
 				WATCH c -> OK`, "PORT", fmt.Sprint(number)))
 		}
 	}
-	r.anyKey.dialNamed("redis-py").play(`CLUSTER SLOTS -> [[0 16383 ["127.0.0.1" 3 "…" []]] [0 0 ["127.0.0.1" 1 "…" []]]]`)
+	r.anyKey.dialNamed("redis-py").play(`CLUSTER SLOTS -> [[0 16383 ["127.0.0.1" 3 "…" []]] [0 0 ["127.0.0.1" 3 "…" []] ["127.0.0.1" "01" "…" []] ["127.0.0.1" "03" "…" []]]]`)
 }
 
 func TestAProcessThatLeadsNothingIsStillMyself(t *testing.T) {
@@ -230,13 +230,13 @@ func TestRedisPyHasOneNodeAndIsNeverRedirected(t *testing.T) {
 	r := startRoutedRig(t, eager)
 	r.anyKey.dialNamed("redis-py").play(`CLUSTER SLOTS -> [[0 16383 ["127.0.0.1" 1… "…" []]] [0 0 […] […] […] […]]]`)
 	r.backend.turn(0, 1, 1, topology.Settled) // and still it stays
-	r.dialNamed("redis-py").play(`CLUSTER SLOTS -> [[0 16383 ["127.0.0.1" 13 "…" []]] [0 0 ["127.0.0.1" 13 "…" []] ["127.0.0.1" 1 "…" []] ["127.0.0.1" 2 "…" []] ["127.0.0.1" 3 "…" []]]]
+	r.dialNamed("redis-py").play(`CLUSTER SLOTS -> [[0 16383 ["127.0.0.1" 13 "…" []]] [0 0 ["127.0.0.1" 13 "…" []] ["127.0.0.1" "01" "…" []] ["127.0.0.1" "02" "…" []] ["127.0.0.1" "03" "…" []]]]
 		INCR c -> 1
 		WATCH c -> OK
 		` + multi("INCR c") + " -> [2]\n" + multi("INCR c") + " -> [3]")
 	r.anyKey.dialNamed("redis-py").play(`CLUSTER SLOTS -> [[0 16383 ["127.0.0.1" 11 "…" []]] …]`) // as at any node behind a balancer
 	r.closeHeld()
-	r.anyKey.dialNamed("redis-py").play(`CLUSTER SLOTS -> [[0 16383 ["127.0.0.1" 11 "…" []]] [0 0 ["127.0.0.1" 11 "…" []] ["127.0.0.1" 2 "…" []] ["127.0.0.1" 1 "…" []]]]`)
+	r.anyKey.dialNamed("redis-py").play(`CLUSTER SLOTS -> [[0 16383 ["127.0.0.1" 11 "…" []]] [0 0 ["127.0.0.1" 11 "…" []] ["127.0.0.1" "02" "…" []] ["127.0.0.1" "01" "…" []]]]`)
 }
 
 func TestRedisPyMayHaveWatchedAnySlotAtAFailedNode(t *testing.T) {

@@ -38,6 +38,8 @@ type primary struct {
 	port     int
 	ranges   []topology.SlotRange
 	node     topology.NodeID
+	// leadingZero has CLUSTER SLOTS give the port as text that starts with one.
+	leadingZero bool
 }
 
 type claim struct {

@@ -3,6 +3,7 @@ package slotmap
 import (
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
@@ -93,42 +94,38 @@ func (m *Map) AppendSole(out []byte, clientHost string, resp3 bool) []byte {
 	return appendClaim(out, topology.SlotRange{End: topology.Slots}, resp3, nodes[0])
 }
 
-// maxSpares is how many second claims to a slot redis-py passes over.
+// maxSpares bounds how many other nodes redis-py is told of.
 const maxSpares = 5
 
 // AppendWithSpares is AppendSole for redis-py, which forgets the nodes that it was given in favour of those in its map, and
-// routes by the first claim. Last claims name spares for it to ask. A client that is to stay gets the process that answers.
-//
-// It sends SCAN and DBSIZE to every primary, so the spares are replicas. But asyncio's client keeps the role under which it
-// first met an address. So they are the ports for every key, which are never primaries in a map that names cluster ports.
-// In any other map, the spares have to be primaries.
+// routes by the first claim. A second claim names spares for it to ask. They are replicas, as it sends SCAN and DBSIZE to
+// every primary. A client that is to stay gets the process that answers.
 func (m *Map) AppendWithSpares(out []byte, clientHost string, stay, resp3 bool) []byte {
 	nodes := m.servingFor(clientHost)
 	if self := m.primaries[0]; stay {
 		nodes = slices.Insert(slices.DeleteFunc(nodes, func(p *primary) bool { return p == self }), 0, self)
 	}
 	own, others := nodes[0], nodes[1:min(len(nodes), 1+maxSpares)]
-	spares := slices.Collect(slices.Chunk(others, 1))
-	if m.otherPorts != nil {
-		spares = [][]*primary{m.withOtherPorts(own, others)}
-	}
-	out = appendClaim(resp.AppendArray(out, 1+len(spares)), topology.SlotRange{End: topology.Slots}, resp3, own)
-	for _, spare := range spares {
-		out = appendClaim(out, topology.SlotRange{End: 1}, resp3, spare...)
-	}
-	return out
+	out = appendClaim(resp.AppendArray(out, 2), topology.SlotRange{End: topology.Slots}, resp3, own)
+	return appendClaim(out, topology.SlotRange{End: 1}, resp3, m.withSpares(own, others)...)
 }
 
-// withOtherPorts returns a primary, and then some others' ports for every key. Its own follows, as they may all be gone
+// withSpares returns a primary, and then some others' ports for every key. Its own follows, as they may all be gone
 // by the time that it stops. If there are no others, those of the nodes without slots come last.
-func (m *Map) withOtherPorts(own *primary, others []*primary) []*primary {
+//
+// asyncio's client keeps the role under which it first met an address, so no spare may have one that a primary has had or
+// will have. That client compares a replica's port as text, and so a leading zero sets them apart.
+func (m *Map) withSpares(own *primary, others []*primary) []*primary {
 	ports, owners := []*primary{own}, append(slices.Clip(others), own)
 	if len(others) == 0 {
 		owners = append(owners, m.idle[:min(len(m.idle), maxSpares)]...)
 	}
 	for _, p := range owners {
-		if other := m.otherPorts[p.node]; other != nil && other.id != p.id && !slices.Contains(ports, other) {
-			ports = append(ports, other)
+		if m.otherPorts != nil {
+			p = m.otherPorts[p.node]
+		}
+		if p != nil && !slices.ContainsFunc(ports[1:], func(q *primary) bool { return q.id == p.id }) {
+			ports = append(ports, &primary{id: p.id, host: p.host, port: p.port, leadingZero: true})
 		}
 	}
 	return ports
@@ -138,8 +135,12 @@ func appendClaim(out []byte, slots topology.SlotRange, resp3 bool, nodes ...*pri
 	out = appendBounds(resp.AppendArray(out, 2+len(nodes)), slots)
 	for _, p := range nodes {
 		out = resp.AppendBulkString(resp.AppendArray(out, 4), p.host)
-		out = resp.AppendBulkString(resp.AppendInt(out, int64(p.port)), p.id)
-		out = resp.AppendMap(out, 0, resp3)
+		if p.leadingZero {
+			out = resp.AppendBulkString(out, "0"+strconv.Itoa(p.port))
+		} else {
+			out = resp.AppendInt(out, int64(p.port))
+		}
+		out = resp.AppendMap(resp.AppendBulkString(out, p.id), 0, resp3)
 	}
 	return out
 }

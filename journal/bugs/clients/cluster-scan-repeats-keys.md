@@ -38,8 +38,17 @@ No scan depends on who leads, so none can miss a key for a stale map.
 | Scan in part if all masters are asked at once | That serves only `ForEachMaster`, and three workers on one host look the same. |
 | One master for every library | Every request of theirs would take a hop. |
 
-**A known hang is wider now.** asyncio's client keeps the order of those seeds that are in its map, and client ports now are. So it asks its first seed for a map, and not its own node. If that seed is paused just when the client's own connection breaks, its requests [hang](a-stop-strands-redis-py.md#what-is-left). That took a cluster of one shard, and now happens with any. `one_shard_sends_asyncio_to_a_sick_follower.py --shards=6`, with 20 s for the leads to spread, passed on v0.8.0 and fails now. It needs two faults at once and loses nothing, where the repeated keys needed none and paid out money.
+**A known hang got wider for a time.** asyncio's client keeps the order of those seeds that are in its map, and client ports now were. So it asked its first seed for a map, and not its own node, and [hung](a-stop-strands-redis-py.md#what-is-left) if that seed was paused. The leading zero, below, takes the seeds out of the map again.
 
-**What remains.** Without cluster ports, redis-py's spares must be primaries, and its cluster client looks like a standalone one. It then needs the name too, or its scan repeats keys. Without spares it would not outlive its node.
+**Without cluster ports,** the first fix left redis-py's scan repeating keys, as a spare's only port may become the primary. asyncio's client also kept a client port as a primary when cluster ports were turned on under it, or its nodes were upgraded. That client knows a node by the text `host:port`, and makes a number of a primary's port but not of a replica's. So every spare's port is now sent as text with a leading zero, and no address ever has two roles. The blocking client makes numbers of both, but does update roles. So does the asyncio client of 5.3, by its source.
 
-**Tests.** `TestAClusterClientsScanGivesEachKeyOnceOrIsRefused` runs the five libraries while an added node takes leads. Also `TestAClusterPortScansOnlyForAClientWithOneMaster`, `TestAScannerIsShownOnlyThePortForEveryKey`, `TestRedisPyHasOneNodeAndIsNeverRedirected`, `TestRedisPyIsNotSentToANodeThatHasJustDied`, `clients/cluster_scan_repeats_keys.py` and `clients/redis_py_counts_one_node.py`.
+| Option | Why not |
+|---|---|
+| Spares as replicas, with plain ports | Tried. The new test fails once the client's node is killed. |
+| No spares | The client forgets its seeds, and would not outlive its node. |
+| Refuse its `SCAN` | Its connection looks just like a standalone one. asyncio's sends `READONLY` only if it reads from replicas. |
+| Spell the host another way | An IP address has no other spelling that every certificate and resolver takes. |
+
+This rests on a detail of the library. If a release makes numbers of replicas' ports and still keeps roles, a client without cluster ports will raise an error after its node's failure, and the test will show that. asyncio's client also hands such a port to an `address_remap` function as text.
+
+**Tests.** `TestAClusterClientsScanGivesEachKeyOnceOrIsRefused` runs the five libraries while an added node takes leads. Also `TestRedisPyScansEachKeyOnceWithoutClusterPorts`, `TestAClusterPortScansOnlyForAClientWithOneMaster`, `TestAScannerIsShownOnlyThePortForEveryKey`, `TestRedisPyHasOneNodeAndIsNeverRedirected`, `TestRedisPyIsNotSentToANodeThatHasJustDied`, `clients/cluster_scan_repeats_keys.py` and `clients/redis_py_counts_one_node.py`.
