@@ -1,6 +1,6 @@
 """A cluster of one shard. A program uses redis-py's asyncio cluster client on its defaults, and was given all three nodes. The first of them, which leads nothing and
 which the client does not use, is paused (--cut: cut off from the other nodes). The client's connections to its own, healthy node are then closed once, here by CLIENT KILL.
-It must go on. --control has the fault hit the other follower. --shards=N (1)."""
+It must go on. --control has the fault hit the other follower. --shards=N (1). With --moved the client has first changed nodes, as its own restarted."""
 from lib.real import *
 import asyncio, redis.asyncio.cluster as ac
 
@@ -12,11 +12,18 @@ subprocess.Popen = grouped
 
 async def main(c):
     west = c.regions["west"]
+    spread = lambda: need(c.wait(lambda: len({claim[2][1] for claim in c.conn("west-1").layout()}) == min(c.shards, 3), 90), "the trial is void: a node leads nothing")
+    spread(), time.sleep(3)
     own = c.node_at(c.conn("west-1")("CLUSTER", "SLOTS")[0][2][1]) if c.shards == 1 else c.node_at(redis_port(c))
     first, second = [n for n in west if n != own]
     client = ac.RedisCluster(startup_nodes=[ac.ClusterNode("127.0.0.1", c.port(n)) for n in (first, own, second)])
     await client.set("k{west/u1}", 1)
-    print("it uses", own, "and would ask", [(c.node_at(n.port), n.port) for n in client.nodes_manager.startup_nodes.values()])
+    if "--moved" in sys.argv:
+        c.stop(own), await asyncio.sleep(3), await client.set("k{west/u1}", 1)
+        c.start(own), c.healthy(own), spread(), await asyncio.sleep(3), await client.nodes_manager.initialize()
+        own = c.node_at(client.get_node_from_key("a").port)
+        first, second = dict.fromkeys(n for seed in client.nodes_manager.startup_nodes.values() if (n := c.node_at(int(seed.port))) != own)
+    print("it uses", own, "and would ask", [(c.node_at(int(n.port)), n.port) for n in client.nodes_manager.startup_nodes.values()])
     victim = second if "--control" in sys.argv else first
     if "--cut" in sys.argv:
         peers = ",".join(str(c.port(n) + 1) for n in c.names())

@@ -7,7 +7,6 @@ from lib.folders import *
 
 def prepare(c):
     c.top = f'[backup]\nto = "{folder_bucket(f"{c.dir}/backup")}"\nencrypt = false\n'
-    os.mkdir(f"{c.dir}/backup")
 
 with site(prepare, regions=("west", "east"), shards=1) as c:
     door, nodes, url = c.names()[0], c.names(), folder_bucket(f"{c.dir}/backup")
