@@ -115,46 +115,61 @@ func TestShardsThatAreGivenUpAfterSplitsServeAndFeedAgain(t *testing.T) {
 	}
 }
 
-// The parent no longer knows that it has started the child before, and the operator's order does not reach that first.
 func TestAChildThatIsStartedTwiceKeepsItsSecondHistory(t *testing.T) {
 	t.Parallel()
+	for _, dated := range []uint64{0, 2} {
+		playSeed(t, threeSplittingRegions(), dated, (*world).startAChildTwice)
+	}
+}
+
+// The notes go with the folders, so only a date could rank the two histories.
+func TestAChildThatIsStartedTwiceWithoutADateKeepsItsSecondHistory(t *testing.T) {
+	t.Parallel()
+	w := newWorld(newRandom(1), threeSplittingRegions(), flaggedTrace())
+	w.undated = true
+	w.playBug(t, "splits-after-a-loss", "waits for an operator, as its final entries conflict", (*world).startAChildTwice)
+}
+
+func threeSplittingRegions() layout {
 	l := splittingLayout()
 	l.regions = 3
-	// The notes go with the folders here, so only the date can rank the two histories, and this seed has one.
-	playSeed(t, l, 0, func(w *world) {
-		user, old := w.movingUser(usWest, 1), []*process{}
-		w.makeAllRoom()
-		release := w.awaitBackup()
-		w.double()
-		w.until("the first copy", func() bool { return w.coverage["a new shard is catching up"] > 0 })
-		for range 2 {
-			w.reboot(w.nodes()...)()
-			w.run(8 * second)
-		}
-		release()
-		m := w.unattendedMounts()
-		w.watch.stopped, w.watch.rivalry = true, true
-		m.swap(w.nodes()...)
-		w.reboot(w.nodes()...)
-		for _, p := range w.nodes() {
-			p.folder.founding, p.folder.directory = m.other[p].founding, m.other[p].directory
-		}
-		w.endFaults()
-		w.startEmpty(0)
-		w.await(recoveryTime, w.unsplit)
-		w.expectNext(usWest, user, 0)
-		m.settle()
-		for region := range topology.Region(w.regions) {
-			old = append(old, pick(w.random, w.nodesIn(region)...))
-		}
-		all(w.reboot(w.nodes()...), m.swap(old...))()
-		m.settle()
-		w.expectNext(usWest, user, 1)
-		for _, p := range w.nodes() {
-			w.expect(len(p.givenUp()) > 0 == slices.Contains(old, p), "%s has set aside %v", p.node.Name, p.givenUp())
-			w.expect(!slices.ContainsFunc(p.cells(), func(c *cell.Cell) bool { return c.Shard() == 1 && c.Lanes().RolledBack() != 0 }), "the start counts as a loss")
-		}
-	})
+	return l
+}
+
+// The parent no longer knows that it has started the child before, and the operator's order does not reach that first.
+func (w *world) startAChildTwice() {
+	user, old := w.movingUser(usWest, 1), []*process{}
+	w.makeAllRoom()
+	release := w.awaitBackup()
+	w.double()
+	w.until("the first copy", func() bool { return w.coverage["a new shard is catching up"] > 0 })
+	for range 2 {
+		w.reboot(w.nodes()...)()
+		w.run(8 * second)
+	}
+	release()
+	m := w.unattendedMounts()
+	w.watch.stopped, w.watch.rivalry = true, true
+	m.swap(w.nodes()...)
+	w.reboot(w.nodes()...)
+	for _, p := range w.nodes() {
+		p.folder.founding, p.folder.directory = m.other[p].founding, m.other[p].directory
+	}
+	w.endFaults()
+	w.startEmpty(0)
+	w.await(recoveryTime, w.unsplit)
+	w.expectNext(usWest, user, 0)
+	m.settle()
+	for region := range topology.Region(w.regions) {
+		old = append(old, pick(w.random, w.nodesIn(region)...))
+	}
+	all(w.reboot(w.nodes()...), m.swap(old...))()
+	m.settle()
+	w.expectNext(usWest, user, 1)
+	for _, p := range w.nodes() {
+		w.expect(len(p.givenUp()) > 0 == slices.Contains(old, p), "%s has set aside %v", p.node.Name, p.givenUp())
+		w.expect(!slices.ContainsFunc(p.cells(), func(c *cell.Cell) bool { return c.Shard() == 1 && c.Lanes().RolledBack() != 0 }), "the start counts as a loss")
+	}
 }
 
 // outliveTheParent has that lose its data at some point of a split, and offers it a write before it hears from the child again.

@@ -21,4 +21,4 @@
 
 A fifth model found a cost of naming the other nodes. asyncio's client keeps the order of those seeds that are still in its map, so with one shard it now asks its first seed and not its own node. If that follower is paused when the client's connection breaks, every request hangs. If it is cut off, the client takes its map and is refused. We kept the fix, as this takes two events where the old bug took one. A follower that gave no map while it is cut off should cure the second case.
 
-Since spares' ports [have a leading zero](cluster-scan-repeats-keys.md), no seed is in the map, and `clients/one_shard_sends_asyncio_to_a_sick_follower.py` passes. Once the client has changed nodes, its spares come before its new node, and the same can happen. That is the script's `--moved`.
+Since spares' ports [have a leading zero](cluster-scan-repeats-keys.md), no seed is in the map, and `clients/one_shard_sends_asyncio_to_a_sick_follower.py` passes. Once the client has changed nodes, its spares come before its new node, and the same can happen. That is the script's `--moved --shards=6`, which is expected to fail.

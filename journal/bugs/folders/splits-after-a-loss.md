@@ -21,6 +21,8 @@
 
 **Tests.** They are in `sim/split_losses_test.go`. The wait of a second child did not show with one founding shard. That has the master catalog of feeds, and so gets its feeds back only after all others have started.
 
+**Still open.** If the notes went with the old folders and the nodes had no agreed date, nothing ranks a child's two histories. The shard stops and says why, and neither is overwritten. `TestAChildThatIsStartedTwiceWithoutADateKeepsItsSecondHistory` is expected to fail with just that complaint.
+
 ## The second fix
 
 At first a filled child named the parent's closes, and started again if the parent no longer had them. That left three faults.
