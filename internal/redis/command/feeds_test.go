@@ -502,7 +502,7 @@ func TestAFeedThatARestoreLeavesOutGivesAnyReaderAnError(t *testing.T) {
 	h, restored := newFedHome(t), newHome(t)
 	restored.enter([]byte("f:0"))
 	for _, piece := range h.stream.loadable() {
-		restored.words("HS.LOAD", restored.env.Partition, "1", "0", LoadPut, piece)
+		restored.load(restored.env.Partition, "1", "0", LoadPut, piece)
 	}
 	restored.check("xread streams feed:{f:0} 1800000000000", "-GAP …")
 	h.stream = restored
@@ -580,7 +580,7 @@ func TestAGroupThatWasLostWithItsFeedResumesWithAGap(t *testing.T) {
 		if pieces := h.stream.loadable(); restored {
 			h.stream = newHome(t)
 			h.stream.enter([]byte("f:0"))
-			h.stream.words("HS.LOAD", "f:0", "1", "0", LoadPut, pieces[0])
+			h.stream.load("f:0", "1", "0", LoadPut, pieces[0])
 		} else {
 			h.onStream(event.Remove, nil)
 			h.feed.ID++
@@ -614,7 +614,7 @@ func TestAGroupResumesWithAGapAfterARestoreThatHasNoTraceOfIt(t *testing.T) {
 		h.feed.Snapshot = c.snapshot
 		h.stream.enter([]byte("f:0"))
 		for _, piece := range pieces {
-			h.stream.words("HS.LOAD", "f:0", "1", "0", LoadPut, piece)
+			h.stream.load("f:0", "1", "0", LoadPut, piece)
 		}
 		h.onStream(event.Open, nil)
 		h.relay(program(Single, "set {p}a 1"))

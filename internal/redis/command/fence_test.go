@@ -80,7 +80,9 @@ func TestAStepThatClearsIsBoundedInBytes(t *testing.T) {
 	}
 	h.expect(program(Atomic, "hs.load {p} 0 0 expect -; hs.load {p} 0 0 clear *"), "-ERR "+LoadTooLarge+"…")
 	for _, left := range []string{":1", ":1", ":0"} {
-		h.check("hs.load {p} 0 0 clear *", left)
+		if reply := h.load("{p}", "0", "0", LoadClear, "*"); reply != left+"\r\n" {
+			t.Errorf("a step gives %q, not %s", reply, left)
+		}
 	}
 	if n := h.stored(store.Records); n != 0 {
 		t.Errorf("%d keys are left", n)
@@ -124,7 +126,7 @@ func TestATakeoverDropsNoMembersOfAKeyThatStays(t *testing.T) {
 		source.words("HSET", "{p}hash", fmt.Sprint(i), strings.Repeat("kettle", 500))
 	}
 	for _, piece := range append(source.loadable(), source.loadable()[0]) { // as a second run does, and is stopped
-		h.words("HS.LOAD", "{p}", "3", "0", LoadPut, piece)
+		h.load("{p}", "3", "0", LoadPut, piece)
 	}
 	h.step(program(Atomic, "hs.load {p} 5 0 fence {p}other"))
 	h.step(program(Atomic, "hs.load {p} 7 0 fence {p}other; hs.load {p} 7 0 unfence -"))

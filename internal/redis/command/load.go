@@ -89,7 +89,7 @@ func load(r *Runner, args [][]byte) error {
 		return errLoadLate
 	case r.erasedAt() > erasedAt:
 		return errLoadErased
-	case r.env.Format >= event.FencesSince && !hasDeadline && !r.expected && !r.holdsFence(nonce) && changesKeys(step, data):
+	case !hasDeadline && !r.expected && !r.holdsFence(nonce) && changesKeys(step, data):
 		return errLoadUnguarded
 	case is(step, LoadPut), is(step, LoadAdd):
 		return r.loadPuts(data, nonce, step)

@@ -20,6 +20,13 @@ func (h *home) words(words ...any) string {
 	return string(h.write(&Program{Commands: [][][]byte{args}}))
 }
 
+// load runs HS.LOAD as a whole restore does: with a deadline, behind the cluster's fence.
+func (h *home) load(words ...any) string {
+	defer func(fenced bool) { h.env.Fenced = fenced }(h.env.Fenced)
+	h.env.Fenced = true
+	return h.words(slices.Concat([]any{"HS.LOAD"}, words, []any{fmt.Sprint(h.env.NowMillis + 20_000)})...)
+}
+
 func (h *home) contents() []byte {
 	snapshot := h.shard.Snapshot()
 	defer snapshot.Close()
@@ -53,9 +60,9 @@ func TestLoadsMayComeInAnyOrderAndTwice(t *testing.T) {
 	backward := slices.Clone(pieces)
 	slices.Reverse(backward)
 	for nonce, order := range slices.Repeat([][][]byte{slices.Concat(backward, pieces), slices.Concat(pieces, backward)}, 2) {
-		target.words("HS.LOAD", "{p}", "0", "0", LoadClear, "*")
+		target.load("{p}", "0", "0", LoadClear, "*")
 		for _, piece := range order {
-			if reply := target.words("HS.LOAD", "{p}", fmt.Sprint(nonce), "0", LoadPut, piece); reply != "+OK\r\n" {
+			if reply := target.load("{p}", fmt.Sprint(nonce), "0", LoadPut, piece); reply != "+OK\r\n" {
 				t.Fatalf("a load gives %q", reply)
 			}
 		}
@@ -80,7 +87,7 @@ func TestAnErasureFindsWhatARestoreLeftUnfinished(t *testing.T) {
 	for killedAt := range len(pieces) + 1 {
 		target := newHome(t)
 		for _, piece := range pieces[:killedAt] {
-			target.words("HS.LOAD", "{p}", "1", "0", LoadPut, piece)
+			target.load("{p}", "1", "0", LoadPut, piece)
 		}
 		if killedAt == len(pieces) && bytes.Contains(target.contents(), []byte(loadingPrefix)) {
 			t.Error("a finished restore has left its loading list")
@@ -101,7 +108,7 @@ func TestALoadRevivesNoErasedReply(t *testing.T) {
 	source.write(order)
 	source.words("HS.ERASE", "{p}")
 	for _, w := range Loadable(slices.Concat(unpurged, source.contents()), nil, source.env.NowMillis).Writes {
-		target.words("HS.LOAD", "{p}", "1", fmt.Sprint(2*source.env.NowMillis), LoadPut, store.AppendPut(nil, w))
+		target.load("{p}", "1", fmt.Sprint(2*source.env.NowMillis), LoadPut, store.AppendPut(nil, w))
 	}
 	if target.expect(order, "-ERASED …"); bytes.Contains(target.contents(), []byte("secret")) {
 		t.Error("the reply has been stored")
@@ -112,7 +119,7 @@ func TestALoadThatAddsOverwritesNothing(t *testing.T) {
 	source, target := newHome(t), newHome(t)
 	source.words("SET", "{p}cart", "old")
 	for _, want := range []string{"+OK", "-" + LoadExistsCode} {
-		if reply := target.words("HS.LOAD", "{p}", "1", "0", LoadAdd, source.loadable()[0]); !strings.HasPrefix(reply, want) {
+		if reply := target.load("{p}", "1", "0", LoadAdd, source.loadable()[0]); !strings.HasPrefix(reply, want) {
 			t.Errorf("the load gives %q, not %q", reply, want)
 		}
 	}
@@ -159,7 +166,7 @@ func FuzzLoad(f *testing.F) {
 			effects = store.AppendPut(effects, w)
 		}
 		h := newHome(t)
-		h.words("HS.LOAD", "{p}", "1", "0", LoadPut, effects)
+		h.load("{p}", "1", "0", LoadPut, effects)
 		for _, command := range p.Commands {
 			h.write(&Program{Commands: [][][]byte{command}})
 		}
@@ -189,12 +196,12 @@ func TestALoadTakesOnlyItsPartitionsRecords(t *testing.T) {
 		"another's ONCE id":  put(store.Outcomes, appendField(nil, []byte("q")), record),
 		"a malformed result": put(store.Outcomes, appendField(nil, []byte("p")), ""),
 	} {
-		if reply := target.words("HS.LOAD", "{p}", "1", "0", LoadPut, effects); !strings.HasPrefix(reply, "-ERR HS.LOAD") || len(target.effects) > 0 {
+		if reply := target.load("{p}", "1", "0", LoadPut, effects); !strings.HasPrefix(reply, "-ERR HS.LOAD") || len(target.effects) > 0 {
 			t.Errorf("%s: the load gives %q, with %d bytes of effects", name, reply, len(target.effects))
 		}
 	}
 	target.words("HS.ERASE", "{p}")
-	if reply := target.words("HS.LOAD", "{p}", "1", "0", LoadPut, own); !strings.HasPrefix(reply, "-"+LoadErasedCode) {
+	if reply := target.load("{p}", "1", "0", LoadPut, own); !strings.HasPrefix(reply, "-"+LoadErasedCode) {
 		t.Errorf("after an erasure, a load gives %q", reply)
 	}
 }

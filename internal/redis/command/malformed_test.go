@@ -47,7 +47,7 @@ func TestNoLoadedRecordEndsTheProcess(t *testing.T) {
 					}
 					effects = store.AppendPut(effects, w)
 				}
-				h.words("HS.LOAD", "p", "1", "0", LoadPut, effects)
+				h.load("p", "1", "0", LoadPut, effects)
 				for text := range strings.SplitSeq(strings.ReplaceAll("dump K; copy K {p}c; memory usage K;"+use+"; rename K {p}r; del {p}r", "K", "{p}k"), ";") {
 					reply := h.write(program(Single, text))
 					if _, size, _ := resp.ParseReply(reply); size != len(reply) {

@@ -211,7 +211,7 @@ func TestOnlyAWholeRestoreBringsSendsBack(t *testing.T) {
 	newSender, newReceiver := newHome(t), newReceiver(t)
 	for from, to := range map[*home]*home{sender: newSender, receiver: newReceiver} {
 		for _, piece := range from.loadable() {
-			to.words("HS.LOAD", to.env.Partition, "1", "0", LoadPut, piece)
+			to.load(to.env.Partition, "1", "0", LoadPut, piece)
 		}
 	}
 	newReceiver.deliverAll(newSender.outbox()[:2])
