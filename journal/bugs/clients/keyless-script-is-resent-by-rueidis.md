@@ -6,4 +6,4 @@
 
 **Fix.** Any refusal that a read's own execution returns goes through one function, which `DBSIZE` and oversized requests now share. A script that may write still gets `TRYAGAIN`, which rueidis leaves to its caller.
 
-**Test.** `TestRueidisGetsUnknownForARefusedKeylessRead`.
+**Tests.** `TestRueidisGetsUnknownForARefusedKeylessRead`, and `clients/rueidis_resends_a_keyless_read.py`, which v0.8.0 fails.

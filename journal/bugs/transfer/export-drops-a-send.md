@@ -17,6 +17,6 @@ A send counts only if the export would have had its write: both users are chosen
 
 **The cost.** An export of a cluster that is sending needs the flag. The logs of the receivers' shards are read a second time. A partial export of an earlier release begins again, as its state has no sends.
 
-**`--at end`.** The shards' ends may part a send from its debit, which is checked before anything is written. A resumed export checked the new ends, but kept the shards that it had read at the old ones. It now always begins again. The check was also skipped for chosen users, so several of them in different shards now need `--break-sends`. Both were found by reading.
+**`--at end`.** The shards' ends may part a send from its debit, which is checked before anything is written. A resumed export checked the new ends, but kept the shards that it had read at the old ones. It now always begins again. The check was also skipped for chosen users, so several of them in different shards now need `--break-sends`. Both were found by reading. `import/resumed_export_at_end_mixes_two_moments.py` has since shown both on v0.8.0, where 200 became 230.
 
 **Tests.** `TestAnExportFailsIfItLacksASendThatWasUnderWay`, `TestAResumedExportKnowsTheSendsOfItsEarlierShards`, `TestAnExportOfTheShardsEndsIsNeverResumed` and `TestAnExportOfChosenUsersFromSeveralShardsEndsMayBreakSends`.

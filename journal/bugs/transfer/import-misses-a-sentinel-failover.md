@@ -17,7 +17,7 @@ A new run then knew only the replicas that it saw. Now the state file has those 
 
 A model that tested this stopped the new primary just after the import had seen it, and it then passed for a replica that had ended (`import_forgets_a_promotion_that_it_saw.py`). Now a promotion is remembered, in the state file too, until that server shows the source's history again.
 
-An import that had yet to write stored nothing, so as to leave no file behind. Its next run then forgot the promotion, and cut over from the old primary if that had another replica. Now a replica that is promoted or out of reach is always stored, also by `--check`.
+An import that had yet to write stored nothing, so as to leave no file behind. Its next run then forgot the promotion, and cut over from the old primary if that had another replica. Now a replica that is promoted or out of reach is always stored, also by `--check`. On v0.8.0, `import/empty_import_forgets_a_promotion.py` ends with exit 0 and none of 50 orders.
 
 **The cost.** A replica that is split off on purpose, or whose machine is gone, stops the import until the operator gives `--accept-lost-replicas`. So does a Sentinel that watches a lone server.
 
