@@ -2,12 +2,15 @@ package server
 
 import (
 	"encoding/json"
+	"fmt"
 	"log/slog"
+	"maps"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
+	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/redis/access"
 	"github.com/homestead-db/homestead/internal/redis/audit"
@@ -71,6 +74,42 @@ func TestSignInsRefusalsAndOrdersAreRecorded(t *testing.T) {
 		"admin started root HS.LOAD", "admin failed root HS.LOAD", "admin ok root SLOWLOG LEN")
 }
 
+func TestAFloodOfFailuresIsCountedAndHidesNoOrder(t *testing.T) {
+	t.Parallel()
+	const rounds, guesses = 5000, 10 // of which each takes a slow hash
+	r, path, _ := startAudited(t)
+	stranger, carts := r.dial(), r.dial()
+	carts.play("AUTH carts secret -> OK")
+	names := strings.Fields("GET INCR DECR TTL PTTL TYPE STRLEN LLEN SCARD ZCARD HLEN XLEN DEL EXISTS LPOP RPOP SPOP HKEYS HVALS PERSIST")
+	for i := range rounds {
+		request := fmt.Sprintf("%s secret%d", names[i%len(names)], i)
+		stranger.play(request + " -> -NOAUTH…")
+		if carts.play(request + " -> -NOPERM…"); i%(rounds/guesses) == 0 {
+			r.dial().play(fmt.Sprintf("AUTH secret%d x -> -…", i))
+		}
+	}
+	r.dial().play(`AUTH root secret -> OK
+		HS.ADMIN echo a -> "a"`)
+	r.options.Audit.Close()
+	text, err := os.ReadFile(path)
+	must(t, err)
+	counts := map[string]int{}
+	for line := range strings.Lines(string(text)) {
+		var record struct {
+			Event string
+			Count int
+		}
+		must(t, json.Unmarshal([]byte(line), &record))
+		counts[record.Event] += max(1, record.Count)
+	}
+	if want := map[string]int{"denied": 2 * rounds, "auth_failed": guesses, "auth": 2, "admin": 2}; !maps.Equal(counts, want) {
+		t.Errorf("the file counts %v, want %v", counts, want)
+	}
+	if len(text) > 20<<10 || strings.Contains(string(text), "secret") {
+		t.Errorf("the file has %d bytes: %.2000s", len(text), text)
+	}
+}
+
 // erasures are all the ways to ask for one, of the partition v.
 var erasures = []string{
 	"HS.ERASE {v}",
@@ -121,6 +160,21 @@ func TestEveryErasureIsRecordedOrDenied(t *testing.T) {
 		EVAL return(redis.call('hs.send',ARGV[1],'{v}')) 1 {u} hs.erase -> -ERR a script that erases…
 		EVAL return(redis.call('hs.send','eval',ARGV[1],1,'{v}')) 1 {u} redis.call('hs.erase',KEYS[1]) -> -ERR a script that erases…
 		GET {v}k -> "1"`)
+}
+
+func TestAUserWhoMayNotEraseWritesByNoScriptBesideOldHomes(t *testing.T) {
+	t.Parallel()
+	keeper := userWith(t, "keeper", access.Write)
+	keeper.NoErase = true
+	users := usersOf(t, keeper, userWith(t, "shop", access.Write))
+	r := startRig(t, func(o *Options, _ *limits) { o.Users, o.Format = users, func() wire.Version { return 7 } })
+	const script, refused = "EVAL return(redis.call(ARGV[1],KEYS[1])) 1 {v} hs.erase", " -> -NOPERM User keeper has erase = false, so its scripts cannot write…\n"
+	r.dial().play("AUTH keeper secret -> OK\n" + script + refused + "HS.DO {v} RUN 5 " + script + refused + "HS.DO {u} RUN 6 HS.SEND " + script + refused +
+		"MULTI -> OK\n" + script + refused + `DISCARD -> OK
+		EVAL_RO return(1) 1 {v} -> 1
+		SET {v}k 1 -> OK
+		AUTH shop secret -> OK
+		EVAL return(redis.call('incr',KEYS[1])) 1 {v}k -> 2`)
 }
 
 func TestOrdersAndErasuresNeedTheirRecord(t *testing.T) {
