@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/homestead-db/homestead/internal/base/partition"
+	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/redis/command"
 	"github.com/homestead-db/homestead/internal/redis/event"
@@ -79,18 +80,20 @@ func (s *Sequencer) takeEvents(r *call.Request, committed bool) {
 	if s.feeds.events = nil; len(events) == 0 || !committed {
 		return
 	}
-	if s.entry.Events = append(s.entry.Events, events...); r.Program.Mode != command.Relay && r.Program.Mode != command.Split {
-		return
-	}
+	s.entry.Events = append(s.entry.Events, events...)
+	own := r.Program.Mode == command.Relay || r.Program.Mode == command.Split
 	for e := range event.All(events) {
 		var catalog event.Catalog
-		switch e.Kind {
-		case event.Installed:
+		switch {
+		case e.Kind == event.Published: // whose subscribers may be in any region
+			s.entry.waiting = ^topology.RegionSet(0)
+		case !own:
+		case e.Kind == event.Installed:
 			s.must(event.Decode(bytes.Clone(e.Body), &catalog))
 			s.setFeeds(&catalog)
-		case event.Progressed: // which may cover this very entry
+		case e.Kind == event.Progressed: // which may cover this very entry
 			s.entry.watched = true
-		case event.Split:
+		case e.Kind == event.Split:
 			s.commitStep(e.Body)
 		}
 	}
