@@ -110,6 +110,10 @@ func (m metrics) collectClients(s scrape) {
 	s.counter("client_connections_rejected_total", "Connections turned away at the limit.", stats.Rejected)
 	s.counter("client_connections_dropped_total", "Connections closed for bad input, or for passing a limit.", stats.Dropped)
 	s.counter("auth_failures_total", "Failed attempts to authenticate.", stats.AuthFailures)
+	s.gauge("pubsub_clients", "Connections that have subscriptions.", float64(stats.PubSub.Subscribers))
+	s.counter("pubsub_received_messages_total", "Messages that shards have sent to this process for its subscribers.", stats.PubSub.Received)
+	s.counter("pubsub_delivered_messages_total", "Messages for subscribers, counted once for each.", stats.PubSub.Delivered)
+	s.counter("pubsub_closed_clients_total", "Subscribers closed for being slow, or as they may have missed a message.", uint64(stats.PubSub.Lost))
 }
 
 func (m metrics) collectPeers(s scrape) {

@@ -89,11 +89,17 @@ const scantMemory = 2 << 20
 
 // TestMain lets the test binary stand in for "homestead node --config FILE".
 func TestMain(m *testing.M) {
-	if len(os.Args) != 4 || os.Args[1] != "node" {
+	var err error
+	switch {
+	case len(os.Args) == 4 && os.Args[1] == "node":
+		err = runOnBadDisk(os.Args[3])
+	case len(os.Args) == 2 && os.Args[1] == "subscribe":
+		err = runAudience()
+	default:
 		logging.Disable() // go-redis would report every node that a test has stopped
 		os.Exit(m.Run())
 	}
-	if err := runOnBadDisk(os.Args[3]); err != nil {
+	if err != nil {
 		fmt.Fprintln(os.Stderr, err)
 		os.Exit(1)
 	}

@@ -69,6 +69,10 @@ func (w world) flood(label string, rate int, command func(user string, pipeline 
 	var running sync.WaitGroup
 	var took waits
 	var failed atomic.Int64
+	byRegion := map[string]*waits{}
+	for _, region := range w.cluster.Regions {
+		byRegion[region] = new(waits)
+	}
 	nodes, began, spent := w.cluster.Nodes, time.Now(), w.nodesSeconds()
 	confirmed = make([]time.Time, int(eventSpan/eventTick)*len(nodes))
 	for i := range confirmed {
@@ -86,10 +90,14 @@ func (w world) flood(label string, rate int, command func(user string, pipeline 
 			}
 			confirmed[i] = time.Now()
 			took.add(time.Since(sent))
+			byRegion[n.Region].add(time.Since(sent))
 		})
 	}
 	running.Wait()
 	fmt.Printf("%s, %d a second: %.2f cores; pipelines %v, %d failed\n", label, rate, (w.nodesSeconds()-spent)/time.Since(began).Seconds(), &took, failed.Load())
+	for _, region := range w.cluster.Regions {
+		fmt.Printf("    in %s: %v\n", region, byRegion[region])
+	}
 	return confirmed
 }
 

@@ -13,8 +13,8 @@ import (
 	"github.com/homestead-db/homestead/internal/redis/event"
 )
 
-// A request is a survey in mode Ready, whose one word is a cursor, or empty at first. An answer is one of
-// these bytes, the next cursor, and the events between the two.
+// A request is a survey in mode Ready, whose words are a cursor, which is empty at first, a filter, and one that is empty unless
+// the answer must be prompt. An answer is one of these bytes, the next cursor, and the events between the two that pass.
 const (
 	news  = 'n'
 	quiet = 'q' // so the leader may hold it back, until there is news
@@ -27,8 +27,11 @@ func IsRequest(r *call.Request) bool { return r.Kind == call.Survey && r.Program
 // IsQuiet reports whether the answer to that has nothing that cannot wait.
 func IsQuiet(reply []byte) bool { return len(reply) > 0 && reply[0] == quiet }
 
-func parseCursor(words [][]byte) (cursor lane.Vector, ok bool) {
-	return cursor, len(words) == 1 && len(words[0]) > 0 && wire.Decode(words[0], &cursor) == nil
+func parseRequest(words [][]byte) (cursor lane.Vector, filter Filter, prompt, ok bool) {
+	if len(words) != 3 || len(words[0]) == 0 || wire.Decode(words[0], &cursor) != nil {
+		return cursor, nil, false, false
+	}
+	return cursor, words[1], len(words[2]) > 0, true
 }
 
 func appendAnswer(reply []byte, kind byte, cursor *lane.Vector) []byte {
@@ -52,15 +55,20 @@ func NewReader(shards topology.ShardMap, slot topology.Slot, now time.Duration) 
 	return r
 }
 
-// Request returns the next. A shard that has given its last slot away refuses that.
-func (r *Reader) Request(stream call.Stream) call.Request {
+// Request returns the next, which waits for news unless it is to be prompt. It may take the place of one whose
+// result is then never taken. A shard that has given its last slot away refuses it.
+func (r *Reader) Request(stream call.Stream, filter Filter, prompt bool) call.Request {
+	words := [][]byte{r.cursor, filter, nil}
+	if prompt {
+		words[2] = []byte{1}
+	}
 	return call.Request{
 		Kind: call.Survey, Stream: stream, Slot: r.slots.End - 1, Target: r.shard.Target(), NoMove: true,
-		Program: command.Program{Mode: command.Ready, Commands: [][][]byte{{r.cursor}}},
+		Program: command.Program{Mode: command.Ready, Commands: [][][]byte{words}},
 	}
 }
 
-// Begun reports whether it will get all that is published from now on, or else fail.
+// Begun reports whether it will get all that is published from now on and passes its filters, or else fail.
 func (r *Reader) Begun() bool { return r.cursor != nil }
 
 // Take delivers the messages of a request's result, which alias it. After an error the reader may have missed some, and is of no more use.

@@ -74,6 +74,10 @@ func (s *station) publish(via *process) {
 		r.Kind, r.Region, r.Program = call.Move, s.anyProcess().node.Region, command.Program{}
 	}
 	s.call(via, r, func(*call.Result) {})
+	if s.chance(0.3) { // for filters to pass over, if it is in the same shard
+		other := &station{world: s.world, channel: "other" + n}
+		s.call(via, other.request(call.Write, []string{"publish", other.channel, n}), func(*call.Result) {})
+	}
 }
 
 func (s *station) keepPublishing() {
@@ -97,9 +101,10 @@ func (s *station) listen(via *process) *listener {
 	}
 	s.listeners = append(s.listeners, l)
 	reader := published.NewReader(life.shape.Map(), partition.Slot([]byte(s.channel)), s.now)
+	own := published.NewFilter(1, slices.Values([]uint64{partition.Hash([]byte(s.channel))}))
 	var ask func()
 	ask = func() {
-		s.call(via, reader.Request(stream), func(result *call.Result) {
+		s.call(via, reader.Request(stream, pick(s.random, nil, own, own), s.chance(0.1)), func(result *call.Result) {
 			if via.life != life {
 				again(fmt.Errorf("%s has stopped", via.node.Name))
 			} else if err := reader.Take(result, life.shape.Map(), s.now, func(m *events.Message) { s.hear(l, m) }); err != nil {
@@ -193,11 +198,14 @@ func TestListenersOutliveALeaderAndAHomeAndHearAtOnce(t *testing.T) {
 				s := &station{world: w, channel: w.homed(usWest, "news")}
 				near, far := s.listen(w.gateway(usEast)), s.listen(w.gateway(euNorth))
 				w.run(3 * second)
-				began := w.now
-				s.call(w.gateway(usWest), s.request(call.Write, []string{"publish", s.channel, "0"}, []string{"rpush", s.channel, "0"}), func(*call.Result) {})
-				w.run(second)
-				// A write waits for 60 ms there, and eu-north is 90 ms away.
-				w.expect(len(far.heard) == 1 && near.heardAt-began < 90*millisecond && far.heardAt-began < 180*millisecond, "they heard after %v and %v", near.heardAt-began, far.heardAt-began)
+				for i := range 10 { // each at another time between two beacons
+					s.attempts++
+					began, n := w.now, strconv.Itoa(s.attempts)
+					s.call(w.gateway(usWest), s.request(call.Write, []string{"publish", s.channel, n}, []string{"rpush", s.channel, n}), func(*call.Result) {})
+					w.run(310 * millisecond)
+					// A write waits for 60 ms there, and eu-north is 90 ms away.
+					w.expect(len(far.heard) == i+1 && near.heardAt-began < 90*millisecond && far.heardAt-began < 150*millisecond, "they heard after %v and %v", near.heardAt-began, far.heardAt-began)
+				}
 
 				s.keepPublishing()
 				for _, p := range w.nodesIn(euNorth) {

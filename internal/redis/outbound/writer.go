@@ -57,9 +57,9 @@ type Writer[T any] struct {
 	withheld []byte // the last bytes of the replies so far
 	account  budget.Account
 
-	held    atomic.Int64
-	aborted atomic.Bool
-	pushes  pushes
+	held, heldSince atomic.Int64
+	aborted         atomic.Bool
+	pushes          pushes
 }
 
 // Waiting returns the bytes that wait for room in the socket.
@@ -67,6 +67,9 @@ func (w *Writer[T]) Waiting() int { return w.kept.bytes + w.unsent }
 
 // Held returns what was waiting after the last Pump. Any goroutine may call it.
 func (w *Writer[T]) Held() int64 { return w.held.Load() }
+
+// HeldSince returns since when that has been anything. Any goroutine may call it.
+func (w *Writer[T]) HeldSince() time.Duration { return time.Duration(w.heldSince.Load()) }
 
 // SentAt returns when the socket was last given anything.
 func (w *Writer[T]) SentAt() time.Duration { return w.sentAt }
@@ -135,6 +138,9 @@ func (w *Writer[T]) Pump(now time.Duration) {
 		}
 	}
 	if held := w.Waiting(); held > 0 || w.Held() > 0 {
+		if w.Held() == 0 {
+			w.heldSince.Store(int64(now))
+		}
 		w.held.Store(int64(held))
 		w.account.Settle(w.Budget, held)
 	}

@@ -1,8 +1,8 @@
 // Package pubsub has a process's subscribers, and gives them the messages of their channels.
 //
 // A subscriber is known only to the process that has its connection. That listens to each shard on which any has a
-// channel, and gets all of that shard's messages. So no leader keeps a list of channels, and subscribing to a shard
-// that is being heard takes no request. A subscriber that may have missed a message is lost, and never gets another.
+// channel, and says in each request whose messages it wants. So no leader keeps a list of channels.
+// A subscriber that may have missed a message is lost, and never gets another.
 package pubsub
 
 import (
@@ -13,6 +13,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/homestead-db/homestead/internal/base/partition"
 	"github.com/homestead-db/homestead/internal/base/topology"
@@ -62,7 +63,9 @@ type Hub struct {
 	Backend Backend
 	Logger  *slog.Logger
 
-	subscribers, lost atomic.Int64
+	subscribers, lost   atomic.Int64
+	received, delivered atomic.Uint64
+	roll                roll
 
 	// mu is never held for long, as a reactor may wait for it.
 	mu        sync.Mutex
@@ -73,11 +76,15 @@ type Hub struct {
 
 // A topic is a channel or a pattern that has subscribers.
 type topic struct {
-	kind      Kind
-	name      string
-	pattern   []byte // its name, if it is one
+	kind    Kind
+	name    string
+	pattern []byte // its name, if it is one
+	// partition is the hash of the one that has all its channels, if it is confined to one.
+	partition uint64
+	confined  bool
 	listeners []*listener
-	count     int // of those that have it or are about to, under the hub's lock
+	begun     []<-chan struct{} // all closed once each listener has it, or has failed
+	count     int               // of those that have it or are about to, under the hub's lock
 
 	// mu is held while a message is pushed to them all.
 	mu          sync.Mutex
@@ -91,6 +98,10 @@ type Sink interface {
 	Push(resp2, resp3 []byte) bool
 	// End closes the connection, once it has sent what it has.
 	End()
+	// Abort closes it at once.
+	Abort()
+	// Behind returns the bytes that its client has yet to take, and since when there have been any.
+	Behind() (bytes int64, since time.Duration)
 }
 
 // A Subscriber is one connection's subscriptions. Its methods may block, and only one may run at a time.
@@ -104,7 +115,9 @@ type Subscriber struct {
 // NewSubscriber returns one without subscriptions, which must Leave in the end.
 func (h *Hub) NewSubscriber(sink Sink) *Subscriber {
 	h.subscribers.Add(1)
-	return &Subscriber{hub: h, sink: sink}
+	s := &Subscriber{hub: h, sink: sink}
+	h.roll.add(s)
+	return s
 }
 
 // Len returns the number of its subscriptions.
@@ -117,9 +130,9 @@ func (s *Subscriber) Len() int {
 func (s *Subscriber) Subscribe(ctx context.Context, kind Kind, names [][]byte) error {
 	topics, err := s.hub.reserve(kind, names)
 	for _, t := range topics {
-		for _, l := range t.listeners {
+		for _, begun := range t.begun {
 			select {
-			case <-l.begun:
+			case <-begun:
 			case <-ctx.Done():
 				s.lose()
 			}
@@ -167,6 +180,7 @@ func (s *Subscriber) Leave() {
 			s.leave(t)
 		}
 	}
+	s.hub.roll.remove(s)
 	s.hub.subscribers.Add(-1)
 }
 
@@ -246,13 +260,16 @@ func (h *Hub) open(kind Kind, name []byte) *topic {
 		t.pattern = bytes.Clone(name)
 		of, confined = command.PartitionOfPattern(name)
 	}
+	t.partition, t.confined = partition.Hash(of), confined
 	heard := []topology.Shard{shards.ShardOf(partition.Slot(of))}
 	if !confined {
 		heard = shards.Shards()
 	}
 	for _, shard := range heard {
 		l := h.listenerOf(shards, shard)
-		l.add(t)
+		if begun := l.add(t); begun != nil {
+			t.begun = append(t.begun, begun)
+		}
 		t.listeners = append(t.listeners, l)
 	}
 	if h.topics[kind] == nil {
@@ -326,11 +343,16 @@ type Stats struct {
 	Subscribers, Channels, Patterns, ShardChannels int
 	// Lost counts the subscribers that were slow, or may have missed a message.
 	Lost int64
+	// Received counts the messages that shards have sent here, and Delivered each for every subscriber that it was for.
+	Received, Delivered uint64
 }
 
 // Stats returns its present figures.
 func (h *Hub) Stats() Stats {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return Stats{int(h.subscribers.Load()), len(h.topics[Channel]), len(h.topics[Pattern]), len(h.topics[ShardChannel]), h.lost.Load()}
+	return Stats{
+		int(h.subscribers.Load()), len(h.topics[Channel]), len(h.topics[Pattern]), len(h.topics[ShardChannel]),
+		h.lost.Load(), h.received.Load(), h.delivered.Load(),
+	}
 }

@@ -1,6 +1,7 @@
 package pubsub
 
 import (
+	"context"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -20,6 +21,8 @@ const (
 	retryPause = 20 * time.Millisecond
 	// After pushing burstBytes, a listener pauses, so that connections send them or charge them to the budget.
 	burstBytes, burstPause = 4 << 20, time.Millisecond
+	// For unfilteredTime after a new topic, a listener takes all messages, so that the next ones need not wait for a request.
+	unfilteredTime = 50 * time.Millisecond
 )
 
 // A listener follows one shard for as long as that has topics. It has its own, so that after a split the
@@ -28,11 +31,21 @@ type listener struct {
 	hub   *Hub
 	shard topology.Shard
 	slots topology.SlotRange
-	begun chan struct{} // closed once it has begun, or failed
 
 	// These are under the hub's lock.
 	channels [kinds]map[string]*topic
 	patterns []*topic // replaced, and never changed
+	// partitions counts the topics that lie in each, by its hash, and unconfined the others.
+	partitions map[uint64]int
+	unconfined int
+	filter     published.Filter // of those, unless outdated
+	outdated   bool
+	addedAt    time.Duration
+	// asked is the filter of the request under way. A topic that does not pass it has that request abandoned, and waits
+	// for a prompt one. So it misses nothing later, and is not given what the abandoned one had passed over.
+	asked   published.Filter
+	abandon context.CancelFunc
+	awaited chan struct{} // unless nil, closed once a prompt request is answered, or the listener fails
 
 	// These are its goroutine's.
 	matched      []*topic
@@ -48,65 +61,94 @@ func (h *Hub) listenerOf(shards topology.ShardMap, shard topology.Shard) *listen
 	} else if h.listeners == nil {
 		h.listeners = map[topology.Shard]*listener{}
 	}
-	l := &listener{hub: h, shard: shard, slots: slots, begun: make(chan struct{})}
+	l := &listener{hub: h, shard: shard, slots: slots, partitions: map[uint64]int{}, awaited: make(chan struct{})}
 	l.channels[Channel], l.channels[ShardChannel], h.listeners[shard] = map[string]*topic{}, map[string]*topic{}, l
 	go l.run(published.NewReader(shards, slots.First, poll.Now()))
 	return l
 }
 
-func (l *listener) add(t *topic) {
-	if t.kind == Pattern {
+// add returns what the topic's subscribers have to wait for, or nil.
+func (l *listener) add(t *topic) <-chan struct{} {
+	if l.count(t, 1); t.kind == Pattern {
 		l.patterns = append(slices.Clip(l.patterns), t)
 	} else {
 		l.channels[t.kind][t.name] = t
 	}
+	if l.addedAt = poll.Now(); l.awaited == nil && l.asked != nil && (!t.confined || !l.asked.Passes(t.partition)) {
+		l.awaited = make(chan struct{})
+		l.abandon()
+	}
+	return l.awaited
 }
 
 func (l *listener) remove(t *topic) {
-	if t.kind == Pattern {
+	if l.count(t, -1); t.kind == Pattern {
 		l.patterns = slices.DeleteFunc(slices.Clone(l.patterns), func(other *topic) bool { return other == t })
 	} else {
 		delete(l.channels[t.kind], t.name)
 	}
 }
 
+func (l *listener) count(t *topic, change int) {
+	if l.outdated = true; !t.confined {
+		l.unconfined += change
+	} else if l.partitions[t.partition] += change; l.partitions[t.partition] == 0 {
+		delete(l.partitions, t.partition)
+	}
+}
+
 func (l *listener) run(reader *published.Reader) {
-	h, stream, ended := l.hub, call.Stream(rand.Uint64()), make(chan struct{}, 1)
-	for !l.retires() {
-		k := &call.Call{Request: reader.Request(stream), Uncounted: true, Done: func(*call.Call) { ended <- struct{}{} }}
+	h, stream := l.hub, call.Stream(rand.Uint64())
+	for answered := false; ; {
+		wanted, abandon := context.WithCancel(context.Background())
+		filter, prompt, retires := l.next(answered, abandon)
+		if retires {
+			return
+		}
+		ended := make(chan struct{})
+		k := &call.Call{Request: reader.Request(stream, filter, prompt), Uncounted: true, Done: func(*call.Call) { close(ended) }}
 		h.Backend.Submit(k)
 		h.Backend.Flush()
 		var err error
-		hadBegun := reader.Begun()
 		select {
 		case <-ended:
 			err = reader.Take(&k.Result, h.Cluster.Map(), poll.Now(), l.deliver)
+			if answered = prompt && k.Outcome == call.Answered; err == nil && k.Outcome != call.Answered {
+				time.Sleep(retryPause)
+			}
+		case <-wanted.Done():
+			stream, answered = call.Stream(rand.Uint64()), false
 		case <-h.Context.Done():
 			err = h.Context.Err()
 		}
 		if err != nil {
 			l.fail(err)
-		}
-		if !hadBegun && (reader.Begun() || err != nil) {
-			close(l.begun)
-		}
-		if err != nil {
 			return
-		} else if k.Outcome != call.Answered {
-			time.Sleep(retryPause)
 		}
 	}
 }
 
-// retires ends a listener that has no topic.
-func (l *listener) retires() bool {
+// next returns the terms of the next request, given whether the last was prompt and answered. A listener that has no topic retires.
+func (l *listener) next(answered bool, abandon context.CancelFunc) (filter published.Filter, prompt, retires bool) {
 	l.hub.mu.Lock()
 	defer l.hub.mu.Unlock()
-	idle := len(l.channels[Channel])+len(l.channels[ShardChannel])+len(l.patterns) == 0
-	if idle {
-		l.unlist()
+	if answered {
+		close(l.awaited)
+		l.awaited = nil
 	}
-	return idle
+	switch prompt = l.awaited != nil; {
+	case len(l.partitions)+l.unconfined == 0:
+		l.unlist()
+		return nil, false, true
+	case l.unconfined > 0 || !prompt && poll.Now()-l.addedAt < unfilteredTime:
+	case l.outdated:
+		l.filter, l.outdated = published.NewFilter(len(l.partitions), maps.Keys(l.partitions)), false
+		fallthrough
+	default:
+		filter = l.filter
+	}
+	l.asked, l.abandon = filter, abandon
+	return filter, prompt, false
 }
 
 func (l *listener) unlist() {
@@ -120,6 +162,9 @@ func (l *listener) fail(cause error) {
 	h := l.hub
 	h.mu.Lock()
 	l.unlist()
+	if l.awaited != nil {
+		defer close(l.awaited)
+	}
 	topics := slices.Concat(l.patterns, slices.Collect(maps.Values(l.channels[Channel])), slices.Collect(maps.Values(l.channels[ShardChannel])))
 	h.mu.Unlock()
 	if h.Context.Err() == nil && len(topics) > 0 {
@@ -159,6 +204,7 @@ func (l *listener) topicsOf(topics []*topic, channel []byte, sharded bool) []*to
 
 func (l *listener) deliver(m *event.Message) {
 	l.matched = l.topicsOf(l.matched[:0], m.Channel, m.Sharded)
+	l.hub.received.Add(1)
 	for _, t := range l.matched {
 		if name := []byte(prefixes[t.kind] + "message"); t.kind == Pattern {
 			l.resp2 = resp.AppendCommand(l.resp2[:0], name, t.pattern, m.Channel, m.Text)
@@ -167,6 +213,7 @@ func (l *listener) deliver(m *event.Message) {
 		}
 		l.resp3 = append(append(l.resp3[:0], byte(resp.Push)), l.resp2[1:]...)
 		t.mu.Lock()
+		l.hub.delivered.Add(uint64(len(t.subscribers)))
 		for s := range t.subscribers {
 			if s.push(l.resp2, l.resp3); l.pushedBytes > burstBytes {
 				time.Sleep(burstPause)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/homestead-db/homestead/internal/base/budget"
 	"github.com/homestead-db/homestead/internal/core/call"
@@ -19,13 +20,16 @@ const maxUnreadBytes = 32 << 20
 // sink presents a connection to its subscriber. It is closed without a word, as libraries take an error for some request's reply.
 type sink struct{ *conn }
 
-func (s sink) End() { s.stopReading() }
+func (s sink) End()                           { s.stopReading() }
+func (s sink) Abort()                         { s.abort() }
+func (s sink) Behind() (int64, time.Duration) { return s.output.Held(), s.output.HeldSince() }
 
 func (s sink) Push(message, resp3 []byte) bool {
-	// Half the budget is for requests. The limit is what is left of the other half, so
-	// those with the most unread go first, and leave the rest about as much room as they held.
 	b := s.server.budget
-	limit := int(min(max((b.Free()-b.Used())/2, budget.AllowanceBytes), maxUnreadBytes))
+	if b.Used() > b.Free() { // Half the budget is for requests.
+		s.server.hub.Shed((b.Used() + b.Free()) * 3 / 8)
+	}
+	limit := int(min(max(b.Free()/2, budget.AllowanceBytes), maxUnreadBytes))
 	if s.identity.Load().resp3 {
 		message = resp3
 	}

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"net"
 	"strings"
 	"testing"
 
@@ -56,6 +57,26 @@ func TestStalledSubscribersAreClosedBeforeOneThatReads(t *testing.T) {
 	reader.play(`SUBSCRIBE own{x} -> ["subscribe" "own{x}" 1]`)
 	for r.hub.Stats().Lost < stalled {
 		publisher.send("PUBLISH busy{x} "+text, "PUBLISH own{x} "+text)
+		publisher.expect("…", "1")
+		if _, err := reader.next(); err != nil {
+			t.Fatalf("the subscriber that reads was closed: %v", err)
+		}
+	}
+}
+
+func TestABurstClosesNoReaderBesideManyStalledSubscribers(t *testing.T) {
+	t.Parallel()
+	const stalled = 100 // which leaves each as little of this budget as a thousand have of a real one
+	r := startRig(t, func(o *Options, _ *limits) { o.Budget = budget.New(16 << 20) })
+	for range stalled {
+		p := r.dial()
+		must(t, p.Conn.(*net.TCPConn).SetReadBuffer(4096))
+		p.play(`SUBSCRIBE busy{x} -> ["subscribe" "busy{x}" 1]`)
+	}
+	reader, publisher := r.dial(), r.dial()
+	reader.play(`SUBSCRIBE own{x} -> ["subscribe" "own{x}" 1]`)
+	for r.hub.Stats().Lost < stalled/2 {
+		publisher.send("PUBLISH busy{x} "+strings.Repeat("x", 16<<10), "PUBLISH own{x} "+strings.Repeat("x", 256<<10))
 		publisher.expect("…", "1")
 		if _, err := reader.next(); err != nil {
 			t.Fatalf("the subscriber that reads was closed: %v", err)

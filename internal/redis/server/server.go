@@ -124,6 +124,8 @@ type Stats struct {
 	Refused      uint64 // calls that ended in TRYAGAIN
 	Redirected   uint64 // requests that got MOVED
 	Unknown      uint64 // calls that ended in UNKNOWN
+
+	PubSub pubsub.Stats
 }
 
 // A Server answers RESP clients.
@@ -295,7 +297,7 @@ func (s *Server) Stats() Stats {
 		Connections: len(s.conns), BufferedBytes: s.budget.Used(),
 		Accepted: s.accepted, Rejected: s.rejected.Load(), Dropped: s.dropped.Load(),
 		AuthFailures: s.authFailures.Load(), Commands: s.commands.Load(), Redirected: s.redirected.Load(),
-		Refused: s.refused.Load(), Unknown: s.unknown.Load(),
+		Refused: s.refused.Load(), Unknown: s.unknown.Load(), PubSub: s.hub.Stats(),
 	}
 }
 

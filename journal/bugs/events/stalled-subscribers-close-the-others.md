@@ -4,8 +4,8 @@ Twenty subscribers at one node stopped reading amid messages of 1 MB. Seven were
 
 A subscriber could have 32 MiB unread until half of the node's buffers were in use, and 32 KiB from then on. The stalled ones filled that half and stayed at its edge. So whoever next got over 32 KiB at once was closed, and one answer from a shard has up to 256 KiB.
 
-The limit is now what is left of that half, between the same bounds. With N stalled subscribers the first is closed when each holds 1/(N+1) of it, and about that much stays free for the others. With over a thousand that stall at once, or requests that take half the buffers themselves, the limit still falls to about 32 KiB.
+The first fix made the limit what was left of that half. With N stalled subscribers the first was then closed when each held 1/(N+1) of it, and only that much stayed free. So beside a thousand of them, a burst still closed a healthy one.
 
-Closing the subscriber with the most unread would be exact, but needs a list of them all by size on the path of every message.
+Closing the subscriber with the most unread would not help, as that may be the one that has just got a burst. Now a full half closes those that have been behind for longest, until the rest hold three eighths of the buffers. That looks at every subscriber, but only while the half is full, and at most every 10 ms. Each one's own limit is half of what is left of all the buffers.
 
-`TestStalledSubscribersAreClosedBeforeOneThatReads` failed in 5 runs of 5 before the change.
+`TestStalledSubscribersAreClosedBeforeOneThatReads` failed in 5 runs of 5 before the first change, and `TestABurstClosesNoReaderBesideManyStalledSubscribers` in 2 of 3 before the second.
