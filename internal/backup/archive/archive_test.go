@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -44,6 +45,8 @@ type shard struct {
 	cursor  stream.Cursor
 	entries []stream.Entry
 	moves   Moves
+	// filling says that a whole restore has fenced the cluster.
+	filling bool
 }
 
 func newShard(t *testing.T, key []byte) *shard {
@@ -76,7 +79,8 @@ func (s *shard) run(id lane.ID, name []byte, program command.Program) *stream.En
 	s.date += 1e6
 	var tx store.Tx
 	s.pending.Begin(&tx, partition.Slot(name))
-	reply, _ := new(command.Runner).Run(&program, &tx, command.Env{Partition: name, Seed: uint64(s.date), NowMillis: int64(s.date / 1e6)}, nil)
+	env := command.Env{Partition: name, Seed: uint64(s.date), NowMillis: int64(s.date / 1e6), Fenced: s.filling}
+	reply, _ := new(command.Runner).Run(&program, &tx, env, nil)
 	effects := s.pending.Commit(&tx, uint64(s.date), nil)
 	if s.check(errors.Join(tx.End(), s.bank.Apply(effects))); reply[0] == '-' {
 		s.Fatalf("%q gives %s", program.Commands, reply)
@@ -460,12 +464,13 @@ func TestABackupHasWhatARestoreLoadedMeanwhile(t *testing.T) {
 	writes := command.Loadable(effects, nil, 0).Writes
 	for _, copiedAt := range []int{0, len(writes) / 2} {
 		s := newShard(t, nil)
+		s.filling = true
 		var g *Generation
 		for i, w := range writes {
 			if i == copiedAt {
 				g = s.copy()
 			}
-			s.write(0, "", "HS.LOAD", "ann", 1, 0, command.LoadPut, string(store.AppendPut(nil, w)))
+			s.write(0, "", "HS.LOAD", "ann", 1, 0, command.LoadPut, string(store.AppendPut(nil, w)), math.MaxInt64)
 		}
 		s.flush(g)
 		s.expect(Latest, s.content())
