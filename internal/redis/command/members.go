@@ -236,8 +236,10 @@ func (o *object) appendBound(b []byte, hash uint64) []byte {
 
 // all yields every member, in order if the kind has one. yield must not write.
 func (o *object) all(yield func(entry) bool) {
-	if o.kind.ordered() || !o.spread() {
+	if o.kind.ordered() {
 		o.walk(0, ascending, yield)
+	} else if !o.spread() {
+		page(o.payload).each(ascending, yield)
 	} else if o.r.env.Brevity.bounds() && o.count > o.r.stepsLeft {
 		o.r.exceed(errTooManySteps) // rather than find that out
 	} else {

@@ -135,7 +135,9 @@ func (r *Runner) closeObjects() {
 // abandonObjects releases the open objects without saving them.
 func (r *Runner) abandonObjects() {
 	for _, o := range r.objects[:r.opened] {
-		*o = object{r: r, storeKey: recycle(o.storeKey), buffer: recycle(o.buffer)}
+		storeKey, buffer := recycle(o.storeKey), recycle(o.buffer)
+		*o = object{}
+		o.r, o.storeKey, o.buffer = r, storeKey, buffer
 	}
 	r.opened = 0
 }

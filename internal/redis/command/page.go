@@ -31,11 +31,15 @@ func (p page) append(e entry) page { return appendField(appendField(p, e.name), 
 
 // next returns the first entry and the rest of the page.
 func (p page) next() (e entry, rest page) {
-	// Most fields are short enough for a length of one byte.
+	// Most names are short enough for a length of one byte, and most values for one of two.
 	if len(p) > 0 && p[0] < 0x80 {
 		if n := 1 + int(p[0]); n < len(p) && p[n] < 0x80 {
 			if end := n + 1 + int(p[n]); end <= len(p) {
 				return entry{p[1:n], p[n+1 : end]}, p[end:]
+			}
+		} else if n+1 < len(p) && p[n+1] < 0x80 {
+			if end := n + 2 + int(p[n]&0x7f) + int(p[n+1])<<7; end <= len(p) {
+				return entry{p[1:n], p[n+2 : end]}, p[end:]
 			}
 		}
 	}

@@ -67,8 +67,10 @@ func (r *Runner) mapping(n int) {
 }
 
 func (r *Runner) addBulk(b []byte) {
-	if r.makeRoom(len(b)) {
+	if start := len(r.out); r.makeRoom(len(b)) {
 		r.out = resp.AppendBulk(r.out, b)
+		r.strings.Count++
+		r.strings.Bytes += len(r.out) - start
 	}
 }
 

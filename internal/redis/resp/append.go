@@ -94,6 +94,10 @@ func appendHeader(b []byte, kind byte, n int64) []byte {
 		return append(b, kind, byte('0'+n), '\r', '\n')
 	case uint64(n) < 100:
 		return append(b, kind, byte('0'+n/10), byte('0'+n%10), '\r', '\n')
+	case uint64(n) < 1000:
+		return append(b, kind, byte('0'+n/100), byte('0'+n/10%10), byte('0'+n%10), '\r', '\n')
+	case uint64(n) < 10_000:
+		return append(b, kind, byte('0'+n/1000), byte('0'+n/100%10), byte('0'+n/10%10), byte('0'+n%10), '\r', '\n')
 	}
 	return append(strconv.AppendInt(append(b, kind), n, 10), '\r', '\n')
 }
