@@ -12,6 +12,9 @@ import (
 // longestSleep stands for the wish of a part that has nothing to time.
 const longestSleep = time.Hour
 
+// beatMargin is more than passes between a reactor's look at the clock and its part's.
+const beatMargin = 50 * time.Microsecond
+
 // A reactor drives a part of the host, and serves clients in its spare time. It gives the part a
 // turn when that is summoned, and when it has asked for one.
 type reactor struct {
@@ -27,6 +30,9 @@ type reactor struct {
 	afterTurn func() // starts what the turn has queued
 	afterPass func(now time.Duration)
 	clients   *fiber.Queue
+	// nextBeat returns when writes that arrive now would be proposed, or zero for at once.
+	nextBeat func() time.Duration
+	beatAt   time.Duration
 }
 
 func newReactor(loop *poll.Loop, now func() time.Duration, passTimes *tally.Histogram) *reactor {
@@ -51,12 +57,19 @@ func (r *reactor) summon() {
 
 func (r *reactor) pass() {
 	if r.clients != nil {
+		if r.beatAt != 0 && r.now() >= r.beatAt-beatMargin {
+			r.clients.RunLate()
+		}
 		r.clients.Work()
 	}
 	if !r.due.Swap(false) {
 		return
 	}
 	wait := min(r.advance()-r.now(), longestSleep)
+	if r.nextBeat != nil {
+		r.beatAt = r.nextBeat()
+		r.clients.Hold(r.beatAt != 0)
+	}
 	if r.afterTurn != nil {
 		r.afterTurn()
 	}

@@ -59,6 +59,12 @@ func (n *node) startBalancing() {
 	r.owners, r.spent, r.loads = make([]int, jobs), make([]time.Duration, jobs), make([]float64, jobs)
 	r.inUse.Store(1)
 	n.loop.clients = n.server.Queue()
+	n.loop.nextBeat = func() time.Duration {
+		if slices.Max(r.owners[:n.roundJobs()]) > 0 { // a write might miss the beat of its shard's reactor
+			return 0
+		}
+		return n.host.NextBeat()
+	}
 	n.loop.afterPass = func(now time.Duration) {
 		if now-r.measuredAt >= balanceInterval && !r.moving {
 			n.balance(now)

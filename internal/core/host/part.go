@@ -125,6 +125,14 @@ func (h *Host) KeepsBeats() bool {
 	return false
 }
 
+// NextBeat returns the one that the first part's writes wait for, or zero if they wait for none. It is for that part's goroutine.
+func (h *Host) NextBeat() time.Duration {
+	if !h.first.gathering.Load() {
+		return 0
+	}
+	return h.first.round.beatAt
+}
+
 // Move gives a shard to a part. It is for an Exclusive task.
 func (h *Host) Move(id topology.Shard, part int) {
 	s, to := &h.shards[id], &h.parts[part]

@@ -23,11 +23,14 @@ type Queue struct {
 	// Each pass from behindSince on has left some tasks to the next, as the last has if leftSome. Only the loop uses these.
 	behindSince time.Duration
 	leftSome    bool
+	spareLate   []*Task
 
 	mu       sync.Mutex
 	ready    ring.Queue[*Task]
 	resumed  ring.Queue[*Task] // go first
 	attended bool              // the reactor will look at them again in this pass
+	late     []*Task           // wait for RunLate
+	holding  bool              // so that is coming
 	idle     []*coroutine
 	closed   bool
 }
@@ -62,19 +65,27 @@ func (q *Queue) work() {
 	}
 	ends := now + min(max(passTime, (now-q.behindSince)/2), longestPass)
 	for waits := 0; t != nil; t = q.take(now < ends && waits < waitsPerPass) {
-		began, midway := now, t.midway()
-		if done := t.resume(true, began+turnTime); done != nil {
-			q.keep(done)
-		} else if !midway {
+		var beganToWait bool
+		if now, beganToWait = q.run(t, now); beganToWait {
 			waits++
 		}
-		now = poll.Now()
-		t.group.spent.Add(int64(now - began))
-		t.settle()
 	}
 	if !q.leftSome {
 		q.behindSince = 0
 	}
+}
+
+// run gives a task its turn.
+func (q *Queue) run(t *Task, began time.Duration) (ended time.Duration, beganToWait bool) {
+	midway := t.midway()
+	done := t.resume(true, began+turnTime)
+	if done != nil {
+		q.keep(done)
+	}
+	ended = poll.Now()
+	t.group.spent.Add(int64(ended - began))
+	t.settle()
+	return ended, done == nil && !midway
 }
 
 // take returns the next task, or nil to end the pass.
@@ -89,10 +100,15 @@ func (q *Queue) take(inTime bool) *Task {
 	}
 	t := q.next().Pop()
 	q.loadAhead()
+	q.lend(t)
+	return t
+}
+
+// lend gives a task an idle coroutine, if it needs one. The caller holds the lock.
+func (q *Queue) lend(t *Task) {
 	if last := len(q.idle) - 1; t.coroutine == nil && last >= 0 {
 		t.coroutine, q.idle = q.idle[last], q.idle[:last]
 	}
-	return t
 }
 
 // loadAhead prefetches the next task's memory, and the task after that.

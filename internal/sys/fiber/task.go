@@ -19,6 +19,7 @@ type Task struct {
 	group     *group
 	run       func()
 	state     atomic.Uint32
+	late      atomic.Bool
 	memory    [maxSpans + 1]prefetch.Span // with that of run
 
 	coroutine *coroutine // while the function has not returned
