@@ -95,3 +95,18 @@ My guess had been that six cores would carry the burst, and that stolen time wou
 ## A quarter of the load, after the first redesigns
 
 **The question.** Rounds on a shared beat, followers' backlogs and steadier leads were all timed on one host, where a thread never waits long for a core and no node has a disk of its own. Do they end the refusals that separate machines showed, with a region away and in the burst? If not, what do the nodes that refuse wait for? One host has no room for 10 million users. Twelve nodes of six cores and four generators carry the same load for each node as the full run, so they are the smallest cluster that can tell.
+
+One run of e1c26b07, with 12 shards, 10 million users and 825,000 operations a second, and otherwise as above. It cost 22 core-hours. No answer was wrong, with 15 million reads in the audit. These machines stalled less than those of the full run, for 2% of the time against 5, so the two do not compare builds.
+
+| | Peak | Region away | Its return | Burst |
+|---|--:|--:|--:|--:|
+| Cores of all nodes; times the limit | 17; 5.6 | | | 29; 4.0 |
+| Write p50; p99, ms | 76; 136 | 88; 963 | 77; 402 | 90; 246 |
+| Read p50; p99, ms | 6; 45 | 6; 498 | 6; 218 | 8; 114 |
+| Writes refused | 0.002% | 0.22%, all in the first 3 s | **0.30%** | 0.004% |
+
+- **The return is the only phase that refuses too much.** The region's three nodes caught up after 32 s, and its callers came back within one second. Those nodes and their generator then stalled together for half a second, and refused 250,000 requests in the next five.
+- **Threads still queue beside idle cores:** for 2.8 cores in the burst, with 1.7 idle and only 0.2 taken by the host. On one node, fifteen threads each ran for about 12% of the time, in slices of 0.2 ms, and waited about as long. The machine's tunnel took 0.85 cores at a higher priority. A node had 4.4 reactors for 2.4 cores of work, since a reactor's waits count as its work.
+- A commit took 12 ms in the burst, of which its sync took 2.4.
+- Leads changed hands 75 times in 510 s, or 6 times a node, against 21 in the full run.
+- A node took as much CPU as in the full run, so the gains that one host shows for the shop did not show here.
