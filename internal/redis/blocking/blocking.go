@@ -227,10 +227,16 @@ func (w *Waiter) StandsBack(isMet func(condition [][]byte) bool) bool {
 	return false
 }
 
+// standing counts it as first if a line has called it together with all who are ahead, as that had something for each.
 func (w *Waiter) standing(l *line) (called, first bool) {
 	w.room.mu.Lock()
 	defer w.room.mu.Unlock()
-	return slices.Contains(w.callers, l), w.places[l] == l.waiters.Front()
+	calledToo := func(caller *line) bool { return slices.Contains(w.callers, caller) }
+	ahead := l.waiters.Front()
+	for ahead != w.places[l] && slices.ContainsFunc(ahead.Value.(*Waiter).callers, calledToo) {
+		ahead = ahead.Next()
+	}
+	return calledToo(l), ahead == w.places[l]
 }
 
 // awaits opens a line, and reports whether that has yet to call the client.

@@ -45,7 +45,8 @@ func WaitOf(spec *Spec, args [][]byte) (w Wait, blocks bool) {
 	if spec.Group == "sorted-set" {
 		k = zsetKind
 	}
-	w.divide(len(keys), maxParts, func(from, to int) [][]byte { return append([][]byte{[]byte(kindNames[k])}, keys[from:to]...) })
+	head := [][]byte{[]byte(kindNames[k])}
+	w.divide(keys, maxParts, func(among []int) [][]byte { return appendAt(head, keys, among) })
 	var err error
 	w.Timeout, err = parseTimeout(timeout)
 	return w, err == nil
@@ -59,19 +60,32 @@ func streamWait(spec *Spec, args [][]byte) (w Wait, blocks bool) {
 		head, parts = append(head, []byte("group"), q.group, nil, []byte("count"), []byte("1")), maxParts
 		w.Takes = orUnlimited(q.count)
 	}
-	w.divide(len(q.keys), parts, func(from, to int) [][]byte {
-		return slices.Concat(head, [][]byte{[]byte("streams")}, q.keys[from:to], q.ids[from:to])
-	})
+	head = append(head, []byte("streams"))
+	w.divide(q.keys, parts, func(among []int) [][]byte { return appendAt(appendAt(head, q.keys, among), q.ids, among) })
 	return w, err == nil && q.blocks
 }
 
-// divide sets the Condition and up to so many Parts, given the condition for any range of the keys.
-func (w *Wait) divide(keys, parts int, condition func(from, to int) [][]byte) {
-	last := max(0, min(keys, parts)-1)
-	for i := range last {
-		w.Parts = append(w.Parts, condition(i, i+1))
+// divide sets the Condition and up to so many Parts, given the condition for the keys at any indexes. One for several
+// keys has them sorted, so that clients which name them in different orders share it.
+func (w *Wait) divide(keys [][]byte, parts int, condition func(among []int) [][]byte) {
+	all, last := make([]int, len(keys)), max(0, min(len(keys), parts)-1)
+	for i := range all {
+		if all[i] = i; i < last {
+			w.Parts = append(w.Parts, condition(all[i:i+1]))
+		}
 	}
-	w.Condition, w.Parts = condition(0, keys), append(w.Parts, condition(last, keys))
+	slices.SortFunc(all, func(a, b int) int { return bytes.Compare(keys[a], keys[b]) })
+	w.Condition = condition(all)
+	w.Parts = append(w.Parts, condition(slices.DeleteFunc(all, func(i int) bool { return i < last })))
+}
+
+// appendAt returns a new list of a head, and of the words at some indexes.
+func appendAt(head, words [][]byte, indexes []int) [][]byte {
+	all := append(make([][]byte, 0, len(head)+len(indexes)), head...)
+	for _, i := range indexes {
+		all = append(all, words[i])
+	}
+	return all
 }
 
 // NothingYet reports whether a reply is what such a command gives in place of waiting.

@@ -263,3 +263,23 @@ func TestALastPopHasAWholeDeadlineOrDoesNotStart(t *testing.T) {
 		})
 	}
 }
+
+func TestWaitersThatShuffleTheirKeysShareOneRead(t *testing.T) {
+	r := startRig(t, nil)
+	var waiters []*peer
+	for _, keys := range []string{"{q}a {q}b {q}c {q}d {q}e", "{q}e {q}d {q}c {q}b {q}a", "{q}c {q}a {q}e {q}b {q}d"} {
+		waiters = append(waiters, r.block("BLPOP "+keys+" 0"))
+	}
+	r.backend.hold()
+	read := r.backend.take(t, 1)
+	r.dial().play("RPUSH {q}a 1 -> 1\nRPUSH {q}e 2 -> 1")
+	r.backend.hold()
+	r.backend.answer(read)
+	pops := r.backend.take(t, 2)
+	if slices.ContainsFunc(pops, func(k *call.Call) bool { return k.Program.Mode == command.Ready }) {
+		t.Error("a waiter reads its keys again, though one read has called it and all who are ahead")
+	}
+	r.backend.answer(pops)
+	waiters[0].expect(`["{q}a" "1"]`)
+	waiters[1].expect(`["{q}e" "2"]`)
+}
