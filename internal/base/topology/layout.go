@@ -41,7 +41,8 @@ type ShardLayout struct {
 	Phase Phase
 	// Turned is the Serial at which any of its slots last went to the node that has it.
 	Turned uint64
-	// Orphaned is the Serial at which a node failed that may have had a WATCH on one of its slots. It is zero unless that was lately.
+	// Orphaned is the Serial at which a node failed that may have had a WATCH on one of its slots. It is zero unless that was
+	// lately, and in format 7: package watches has since taken its place.
 	Orphaned uint64
 }
 

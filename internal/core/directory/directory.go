@@ -30,7 +30,6 @@ import (
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/core/group"
 	"github.com/homestead-db/homestead/internal/core/split"
-	"github.com/homestead-db/homestead/internal/core/watches"
 )
 
 // Env is what a directory needs from its host.
@@ -85,7 +84,7 @@ type Directory struct {
 	amendments []*amendment // the first is under way
 	manager    manager
 	layouts    layouts
-	watches    watches.Exchange // which has no ledger until it is needed
+	watches    watching
 	moves      moves
 	outdated   outdated
 	shards     shards

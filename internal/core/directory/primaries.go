@@ -86,8 +86,9 @@ func (d *Directory) keptBy(id topology.NodeID) []topology.Slot {
 	return nil
 }
 
+// hasWatchers is for format 7, in which nodes tell of only some libraries' WATCHes. It goes with Kept.Watchers and Orphaned.
 func (d *Directory) hasWatchers() bool {
-	return d.layouts.clients != nil && d.layouts.clients.HasWatchers()
+	return d.Format.Version() < watchesByCellSince && d.layouts.clients != nil && d.layouts.clients.HasWatchers()
 }
 
 // failedWatchers returns the nodes with watchers that have been taken for down since the last call.

@@ -89,7 +89,7 @@ func (d *Directory) noteShards() {
 		}
 	}
 	if !slices.Equal(stages, d.shards.stages) {
-		d.shards.stages, d.layouts.reviewAt = stages, 0
+		d.shards.stages, d.layouts.reviewAt, d.watches.record = stages, 0, nil
 		d.Cluster.SetMap(d.Cluster.MapAfter(d.Cluster.SplitOf(topology.Shard(len(stages)-1)), func(s topology.Shard) bool { return stages[s] >= split.Filled }))
 	}
 }

@@ -3,6 +3,8 @@ package watches
 import (
 	"slices"
 	"time"
+
+	"github.com/homestead-db/homestead/internal/base/topology"
 )
 
 // A Claim asks whether a transaction may be that of some WATCH.
@@ -15,11 +17,26 @@ type Claim struct {
 // mayFollow reports whether the transaction could be the rest of one that began with some WATCH of its key.
 func (c *Claim) mayFollow(first uint64) bool { return c.First == 0 || c.First != first }
 
+// A suspicion says which transactions are refused for the sake of a WATCH.
+type suspicion struct {
+	begun bool
+	since time.Duration
+	// These are the ids of the first that it has met without a WATCH of its own, and with one.
+	claim, watchedClaim uint64
+}
+
+func (s *suspicion) begin(now time.Duration) {
+	if !s.begun {
+		s.begun, s.since = true, now
+	}
+}
+
 // candidates are the WATCHes of one key.
 type candidates struct {
-	roaming []*Watch
-	lost    []*loss
-	open    []openWatch
+	roaming, lost []*record
+	// open are those whose silence this ledger can judge, and elsewhere those that their own nodes must.
+	open      []openWatch
+	elsewhere []*record
 }
 
 type openWatch struct {
@@ -28,67 +45,76 @@ type openWatch struct {
 	*doubt
 }
 
-// judge returns the ids of the claims that meet a WATCH, and of those that meet one in doubt. Asking again changes nothing.
-func (l *Ledger) judge(claims []Claim, fromAfar bool, now time.Duration) (met, doubted []uint64) {
-	if len(claims) == 0 {
-		return nil, nil
-	}
-	byKey := make(map[Key]*candidates)
-	for _, claim := range claims {
-		byKey[claim.Key] = new(candidates)
-	}
+// judge adds to an answer what it makes of some claims. Asking again changes nothing.
+func (l *Ledger) judge(a *Answer, claims []Claim, unheard []topology.NodeID, fromAfar bool, now time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.gather(byKey, fromAfar, now)
+	byKey := make(map[Key]*candidates)
 	for _, claim := range claims {
-		if c := byKey[claim.Key]; c.meet(claim, now) {
-			met = append(met, claim.ID)
-		} else if c.doubt(claim, now) {
-			doubted = append(doubted, claim.ID)
+		c := byKey[claim.Key]
+		if c == nil {
+			c = l.gather(claim.Key, unheard, fromAfar, now)
+			byKey[claim.Key] = c
+		}
+		if c.meet(claim, now) {
+			a.Met = append(a.Met, claim.ID)
+			continue
+		}
+		if c.doubt(claim, now) {
+			a.Doubted = append(a.Doubted, claim.ID)
+		}
+		for _, node := range c.referTo(claim) {
+			a.Referrals = append(a.Referrals, Referral{claim.ID, node})
 		}
 	}
-	return met, doubted
 }
 
-// gather finds the candidates of some keys, in one pass over the ledger.
-func (l *Ledger) gather(byKey map[Key]*candidates, fromAfar bool, now time.Duration) {
-	for id, w := range l.open {
-		switch c := byKey[w.Key]; {
-		case c == nil:
-		case w.Abandoned():
-			l.loseOwn(id)
+// gather takes for lost what is open at the nodes that the asker does not hear.
+func (l *Ledger) gather(key Key, unheard []topology.NodeID, fromAfar bool, now time.Duration) *candidates {
+	c := new(candidates)
+	for r := range l.byKey[key] {
+		switch w := r.watch; {
+		case !r.open:
+		case w != nil && w.Abandoned():
+			l.lose(r)
+		case w != nil:
+			if c.open = append(c.open, openWatch{r.First, w.Quiet(), &r.doubt}); w.Roams && fromAfar {
+				c.roaming = append(c.roaming, r)
+			}
+		case r.owner.gateway:
+			c.open = append(c.open, openWatch{r.First, now - r.heardAt, &r.doubt})
+		case slices.Contains(unheard, r.owner.node):
+			l.set(r, true, true)
 		default:
-			if c.open = append(c.open, openWatch{w.First, w.Quiet(), &w.doubt}); w.Roams && fromAfar {
-				c.roaming = append(c.roaming, w)
-			}
+			c.elsewhere = append(c.elsewhere, r)
+		}
+		if r.lost {
+			c.lost = append(c.lost, r)
 		}
 	}
-	for _, g := range l.gateways {
-		for _, e := range g.open {
-			if c := byKey[e.Key]; c != nil {
-				c.open = append(c.open, openWatch{e.First, e.Age + now - g.heardAt, g.doubts[e.ID]})
-			}
+	return c
+}
+
+func (c *candidates) referTo(claim Claim) (nodes []topology.NodeID) {
+	for _, r := range c.elsewhere {
+		if claim.mayFollow(r.First) && !slices.Contains(nodes, r.owner.node) {
+			nodes = append(nodes, r.owner.node)
 		}
 	}
-	for _, losses := range l.lost {
-		for _, s := range losses {
-			if c := byKey[s.Key]; c != nil {
-				c.lost = append(c.lost, s)
-			}
-		}
-	}
+	slices.Sort(nodes)
+	return nodes
 }
 
 func (c *candidates) meet(claim Claim, now time.Duration) (met bool) {
 	var all []*suspicion
-	for _, w := range c.roaming {
+	for _, r := range c.roaming {
 		if claim.First == 0 { // as a further WATCH is redirected here
-			all = append(all, &w.suspicion)
+			all = append(all, &r.roaming)
 		}
 	}
-	for _, s := range c.lost {
-		if s.begin(now); claim.mayFollow(s.First) {
-			all, met = append(all, &s.suspicion), met || claim.Opening && replaces(claim.Age, now-s.since)
+	for _, r := range c.lost {
+		if r.loss.begin(now); claim.mayFollow(r.First) {
+			all, met = append(all, &r.loss), met || claim.Opening && replaces(claim.Age, now-r.loss.since)
 		}
 	}
 	return refuses(all, claim, now) || met
@@ -125,4 +151,21 @@ func refuses(all []*suspicion, claim Claim, now time.Duration) bool {
 		recent = recent || now-s.since < RefusalTime
 	}
 	return met || recent
+}
+
+// suspects returns the buckets in which a claim could be met, among some slots or else all.
+func (l *Ledger) suspects(among []topology.SlotRange, now time.Duration) (all []Bucket) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for key, records := range l.byKey {
+		for r := range records {
+			has := func(slots topology.SlotRange) bool { return slots.Has(r.Slot) }
+			if (r.open || r.loss.claim == 0 || now-r.loss.since < RefusalTime) && (len(among) == 0 || !r.HasSlot || slices.ContainsFunc(among, has)) {
+				all = append(all, key.Bucket())
+				break
+			}
+		}
+	}
+	slices.Sort(all)
+	return slices.Compact(all)
 }

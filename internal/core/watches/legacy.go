@@ -1,13 +1,14 @@
 package watches
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/homestead-db/homestead/internal/base/wire"
 )
 
 // A Legacy is what a node knows of WATCHes that nobody will tell of again. It leaves that to the others as it stops,
-// and gets theirs as it starts, so that a rolling restart forgets none.
+// and gets theirs as it starts or gains a cell, so that neither a rolling restart nor a move forgets any.
 type Legacy struct {
 	Losses []Loss
 	// Gateways has their latest lists, as any of them may have died.
@@ -32,53 +33,54 @@ func (m *Legacy) Code(c *wire.Codec) {
 	wire.Slice(c, &m.Gateways, MaxOpen, (*List).Code)
 }
 
-// bequeath returns the legacy for a node that has started. That lacks this one's list too, which the next round tells.
-func (l *Ledger) bequeath(now time.Duration) Legacy {
-	l.mu.Lock()
-	l.changed = true
-	l.mu.Unlock()
-	return l.legacy(now)
-}
-
 // legacy has up to MaxOpen of each kind.
 func (l *Ledger) legacy(now time.Duration) (all Legacy) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	for run, losses := range l.lost {
-		for _, s := range losses {
-			if s.begin(now); len(all.Losses) < MaxOpen {
-				e := s.Entry
-				e.Age = now - s.since
-				all.Losses = append(all.Losses, Loss{e, run, s.claim, s.watchedClaim})
-			}
-		}
-	}
 	count := 0
-	for run, g := range l.gateways {
-		list := List{Run: run, Serial: g.serial}
-		for _, e := range g.open {
-			if e.Age += now - g.heardAt; e.Age < Memory && count < MaxOpen {
-				list.Entries, count = append(list.Entries, e), count+1
+	for run, o := range l.owners {
+		list := List{Run: run, Serial: o.serial}
+		for _, r := range o.records {
+			if r.lost && len(all.Losses) < MaxOpen {
+				r.loss.begin(now)
+				all.Losses = append(all.Losses, Loss{r.aged(now - r.loss.since), run, r.loss.claim, r.loss.watchedClaim})
+			} else if o.gateway && r.open && now-r.heardAt < Memory && count < MaxOpen {
+				list.Entries, count = append(list.Entries, r.aged(now-r.heardAt)), count+1
 			}
 		}
-		if len(all.Gateways) < MaxOpen { // even an empty one, as another node may have an earlier list
+		if o.gateway && len(all.Gateways) < MaxOpen { // even an empty one, as a node of v0.8.0 may have an earlier list
 			all.Gateways = append(all.Gateways, list)
 		}
 	}
 	return all
 }
 
-// inherit takes what is news in a legacy.
-func (l *Ledger) inherit(all Legacy, now time.Duration) {
-	for _, list := range all.Gateways {
-		l.hearGateway(list, now)
-	}
+// inherit takes what is news in a legacy. Of a gateway's WATCHes it takes only those whose end it will hear of, and
+// none if that has spoken for itself since this node last gained a cell.
+func (l *Ledger) inherit(all Legacy, held *cells, now time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	for _, s := range all.Losses {
-		if s.Run != l.run && l.lost[s.Run][s.ID] == nil {
-			l.lose(s.Run, s.Entry)
-			l.lost[s.Run][s.ID].suspicion = suspicion{true, now - s.Age, s.Claim, s.WatchedClaim}
+	for _, list := range all.Gateways {
+		o := l.ownerOf(list.Run)
+		if o.gateway = true; o.serial == 0 {
+			o.heardAt = now
+		} else if o.heardAt >= held.gainedAt {
+			continue
 		}
+		for _, e := range list.Entries {
+			if o.records[e.ID] == nil && (!e.HasSlot || held.of(e.Slot).held) {
+				l.note(o, e, now)
+			}
+		}
+	}
+	for _, s := range all.Losses {
+		if s.Run == l.self.run {
+			continue
+		}
+		r := l.recordOf(l.ownerOf(s.Run), s.Entry)
+		l.set(r, r.open, true)
+		r.Lost = r.Lost || s.Lost
+		r.loss.begin(now - s.Age)
+		r.loss.claim, r.loss.watchedClaim = cmp.Or(r.loss.claim, s.Claim), cmp.Or(r.loss.watchedClaim, s.WatchedClaim)
 	}
 }

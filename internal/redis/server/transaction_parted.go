@@ -10,6 +10,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/homestead-db/homestead/internal/base/partition"
+	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/core/watches"
 	"github.com/homestead-db/homestead/internal/redis/command"
@@ -25,7 +26,7 @@ import (
 const (
 	errParted      refusal = tryAgain + "this transaction came without a WATCH, and its client may have left that on another connection"
 	errHalfParted  refusal = tryAgain + "this transaction may have had an earlier WATCH, on another connection"
-	errForgotten   refusal = tryAgain + "all of this region's nodes have restarted, and this transaction may have had a WATCH before that"
+	errForgotten   refusal = tryAgain + "all of this shard's nodes in the region have restarted or failed, and this transaction may have had a WATCH before that"
 	errUnconfirmed refusal = tryAgain + "another node has not answered in time, and a WATCH could be lost without it"
 	errLeftOver    refusal = tryAgain + "this connection was watching a key in another slot: a WATCH needs its transaction's hash tag"
 	errManyWatches refusal = tryAgain + "too many of this node's connections are watching keys"
@@ -38,9 +39,11 @@ type watching struct {
 	tx *txn.Transaction
 	// heardAt is when a request last came while there was one.
 	heardAt atomic.Int64
-	// survey was asked for when surveyedBytes of the input had come, and so serves every transaction in them.
-	survey        *watches.Report
+	// surveys were asked for when surveyedBytes of the input had come, and so serve every transaction in them.
+	surveys       []*watches.Report
 	surveyedBytes uint64
+	// warnedAt is when it last had a transaction refused for a cell's restart, by the first slot of that.
+	warnedAt map[topology.Slot]time.Duration
 	// transacted says that it has had an EXEC, which would have ended any WATCH that its client had brought along.
 	transacted bool
 	// displaced has the key of each WATCH that another slot's transaction has ended, oldest first.
@@ -52,15 +55,23 @@ const maxDisplaced = 1024
 
 // mayPart reports whether the client may send a WATCH and its transaction on different connections.
 func (c *conn) mayPart() bool {
+	return c.reconnects() || c.routing != nil && !c.has(library.PinsTransactions)
+}
+
+// reconnects reports whether it is known to do so when a connection ends. Any other loses a WATCH only with its node.
+func (c *conn) reconnects() bool {
 	return c.has(library.ForgetsWatches) || c.routing != nil && c.has(library.ClosesTogether)
 }
 
 // watchKey differs between clients that cannot be the same.
 func (c *conn) watchKey(name []byte) watches.Key {
 	key := xxhash.Sum64(name)
-	if c.has(library.ClosesTogether) {
+	switch {
+	case !c.reconnects():
+		key += 3
+	case c.has(library.ClosesTogether):
 		key += 2
-	} else if c.routing != nil {
+	case c.routing != nil:
 		key++
 	}
 	return watches.Key(max(key, 1))
@@ -74,18 +85,22 @@ func (c *conn) announceWatch(keys [][]byte) error {
 	}
 	key, first := c.watchKey(c.tx.Partition), redirect.Digest(keys)|1
 	w.heardAt.Store(int64(c.input.Arrived))
-	w.id, w.tx = c.server.watches.Open(watches.Watch{
-		Key: key, First: first, Roams: c.routing != nil && c.has(library.ForgetsWatches),
-		Abandoned: func() bool { return c.socket.HungUp() || c.departed() },
-		Quiet:     func() time.Duration { return poll.Now() - time.Duration(w.heardAt.Load()) },
-	}), c.tx
+	watch := watches.Watch{
+		Key: key, Slot: partition.Slot(c.tx.Partition), First: first, Roams: c.routing != nil && c.has(library.ForgetsWatches),
+		Abandoned: func() bool { return false }, Quiet: func() time.Duration { return 0 },
+	}
+	if c.reconnects() {
+		watch.Abandoned = func() bool { return c.socket.HungUp() || c.departed() }
+		watch.Quiet = func() time.Duration { return poll.Now() - time.Duration(w.heardAt.Load()) }
+	}
+	w.id, w.tx = c.server.watches.Open(watch), c.tx
 	w.takeDisplaced(key)
 	if c.tx.Astray = false; w.id == 0 {
 		return errManyWatches
 	}
-	var request watches.Request
+	request := watches.Request{Slot: watch.Slot, Watch: w.id}
 	if c.routing != nil || !w.transacted {
-		request = watches.Request{Claim: key, First: first, Opening: !w.transacted}
+		request.Claim, request.First, request.Opening = key, first, !w.transacted
 	}
 	report, err := c.askOfWatches(request)
 	switch {
@@ -95,21 +110,32 @@ func (c *conn) announceWatch(keys [][]byte) error {
 		return errUnconfirmed
 	case report.Met:
 		c.tx.Obstacle = errHalfParted
-	case !w.transacted:
+	case request.Claim != 0:
 		c.tx.Obstacle = cmp.Or(c.tx.Obstacle, c.unvouched(report))
 	}
 	return nil
 }
 
-// unvouched returns the error for a connection's first transaction, if nobody who answered would know of an earlier WATCH.
+// unvouched returns the error for a transaction, if nobody who answered would know of an earlier WATCH. That may be the
+// first on a new connection, or the next on one that has outlived the cell's nodes, as maps may have turned it here.
 func (c *conn) unvouched(report *watches.Report) error {
+	w, age := &c.watching, c.openFor()
 	switch {
-	case report.Alone && !report.Unwatched:
+	case !w.transacted && report.Alone && !report.Unwatched:
 		return errUnconfirmed
-	case report.Forgot(c.openFor()):
+	case !w.transacted && report.Forgot(age):
 		return errForgotten
+	case c.routing == nil || report.Restarted == 0 || age <= report.Restarted:
+		return nil
 	}
-	return nil
+	if at, warned := w.warnedAt[report.Slots.First]; warned && c.now-at < report.Restarted && report.Restarted >= watches.RefusalTime {
+		return nil
+	}
+	if w.warnedAt == nil {
+		w.warnedAt = make(map[topology.Slot]time.Duration)
+	}
+	w.warnedAt[report.Slots.First] = c.now
+	return errForgotten
 }
 
 // keepWatchFor leaves a WATCH in the ledger until its EXEC has a reply. A client that gets none sends it again, by itself.
@@ -129,12 +155,15 @@ func (c *conn) keepWatchFor(s *shape) {
 
 // answerWatch ends a WATCH whose EXEC has a reply, unless its client may have given up waiting for that.
 func (c *conn) answerWatch(id uint64) {
-	if c.socket.HungUp() || c.socket.Failed() || c.output.Aborted() || c.late() {
+	if c.losesWatch() && (c.socket.HungUp() || c.socket.Failed() || c.output.Aborted() || c.late()) {
 		c.server.watches.Lose(id)
 	} else {
 		c.server.watches.End(id)
 	}
 }
+
+// losesWatch reports whether the end of the connection would lose its WATCH.
+func (c *conn) losesWatch() bool { return c.reconnects() || c.server.stopping.Err() != nil }
 
 // endWatch takes a WATCH from the ledger, if its transaction is over.
 func (c *conn) endWatch() {
@@ -146,7 +175,7 @@ func (c *conn) endWatch() {
 
 // loseWatch is for a connection on which no transaction will follow.
 func (c *conn) loseWatch() {
-	if w := &c.watching; w.id != 0 && w.tx == c.tx && w.tx.Watching() {
+	if w := &c.watching; w.id != 0 && w.tx == c.tx && w.tx.Watching() && c.losesWatch() {
 		c.server.watches.Lose(w.id)
 	} else if w.id != 0 {
 		c.server.watches.End(w.id)
@@ -221,25 +250,40 @@ func (c *conn) seekWatch(tx *txn.Transaction) (err error) {
 	if w.takeDisplaced(key) {
 		return errParted
 	}
-	if !first && (w.survey == nil || r.ranBytes > w.surveyedBytes) {
-		w.surveyedBytes = r.readBytes
-		if w.survey, err = c.askOfWatches(watches.Request{Survey: true}); err != nil {
-			return err
-		}
+	var report *watches.Report
+	slot := partition.Slot(tx.Partition)
+	if !first {
+		report, err = c.surveyWatches(slot)
 	}
-	report := w.survey
-	if first || report.Suspect(key) {
-		report, err = c.askOfWatches(watches.Request{Claim: key, Opening: first})
+	if err == nil && (report == nil || report.Suspect(key)) {
+		report, err = c.askOfWatches(watches.Request{Slot: slot, Claim: key, Opening: first})
 	}
 	switch {
 	case err != nil:
 		return err
 	case report.Met:
 		return errParted
-	case first:
-		return c.unvouched(report)
 	}
-	return nil
+	return c.unvouched(report)
+}
+
+// surveyWatches lets the transactions of a pipeline share a round trip for each cell. It has no report for one that comes alone.
+func (c *conn) surveyWatches(slot topology.Slot) (*watches.Report, error) {
+	w, r := &c.watching, c.routing
+	if r.ranBytes > w.surveyedBytes {
+		w.surveys, w.surveyedBytes = nil, r.readBytes
+	}
+	if i := slices.IndexFunc(w.surveys, func(s *watches.Report) bool { return s.Slots.Has(slot) }); i >= 0 {
+		return w.surveys[i], nil
+	}
+	if r.ranBytes >= w.surveyedBytes {
+		return nil, nil
+	}
+	report, err := c.askOfWatches(watches.Request{Slot: slot, Survey: true})
+	if err == nil {
+		w.surveys = append(w.surveys, report)
+	}
+	return report, err
 }
 
 func (c *conn) openFor() time.Duration { return time.Since(c.opened) }

@@ -64,8 +64,9 @@ func startWatchRegion(t *testing.T) (rigs [2]routedRig) {
 		n := &watchNode{region: region, id: id}
 		n.exchange = watches.Exchange{
 			Ledger: watches.NewLedger(n.Random()), Env: n,
-			Peers: func() []topology.NodeID { return []topology.NodeID{1 - id} }, Up: func(topology.NodeID) bool { return true },
+			Self: id, Up: func(topology.NodeID) bool { return true }, Watched: func() bool { return true },
 		}
+		n.exchange.Place([]topology.NodeID{0, 1}, []watches.Cell{{Slots: topology.SlotRange{End: topology.Slots}, Holders: []topology.NodeID{0, 1}}})
 		region.mu.Lock() // as the first node is running, and a socket orders nothing for the race detector
 		region.nodes = append(region.nodes, n)
 		region.mu.Unlock()
@@ -181,10 +182,9 @@ func TestAWatchIsLostIfItsExecIsRefusedAfterAPause(t *testing.T) {
 func TestAFirstTransactionIsRefusedIfTheWholeRegionHasRestarted(t *testing.T) {
 	nodes := startWatchRegion(t)
 	restart := func(i int) {
-		n := nodes[i].options.Backend.(*watchNode)
-		n.region.mu.Lock()
-		defer n.region.mu.Unlock()
-		n.exchange.Forgetful = true
+		nodes[i].changeExchange(func(n *watchNode) {
+			n.exchange.Forgetful, n.exchange.StartedAt = true, -watches.RefusalTime/2 // before any connection was opened
+		})
 	}
 	restart(0)
 	nodes[0].dialNamed("ioredis").play(setBRuns)
@@ -278,4 +278,39 @@ func TestAWatchThatWasLeftInAPoolStrandsNobody(t *testing.T) {
 
 func TestFailedWatchesDropNoEarlierOne(t *testing.T) {
 	startRig(t, nil).dial().play("WATCH b -> OK\nWATCH a -> -CROSSSLOT…\nWATCH c d -> -CROSSSLOT…\nWATCH {b}2 -> OK\n" + setB + " -> -TRYAGAIN…")
+}
+
+func TestAnUnknownLibraryLosesAWatchOnlyWithItsNode(t *testing.T) {
+	nodes := startWatchRegion(t)
+	closed, there := nodes[0].dialNamed("unknown"), nodes[1].dialNamed("unknown")
+	closed.play("WATCH b -> OK")
+	there.play(setBRuns)
+	must(t, closed.Close())
+	eventually(t, "its connection has ended", func() bool { return len(nodes[0].connections()) == 0 })
+	nodes[0].dialNamed("unknown").play("WATCH c -> OK")
+	nodes[0].changeExchange(func(n *watchNode) {
+		n.exchange = watches.Exchange{Ledger: watches.NewLedger(n.Random()), Env: n, Up: n.exchange.Up, Watched: n.exchange.Watched}
+		n.exchange.Place([]topology.NodeID{0, 1}, nil)
+	})
+	there.play(setBRuns + multi("SET c 1") + " -> -TRYAGAIN: …without a WATCH…")
+	nodes[1].dialNamed("go-redis").play(multi("SET c 1") + " -> [OK]")
+}
+
+func (r routedRig) changeExchange(change func(*watchNode)) {
+	n := r.options.Backend.(*watchNode)
+	n.region.mu.Lock()
+	defer n.region.mu.Unlock()
+	change(n)
+}
+
+func TestAConnectionThatHasOutlivedACellsNodesIsRefused(t *testing.T) {
+	nodes := startWatchRegion(t)
+	routed, standalone := nodes[0].dialNamed("ioredis"), nodes[0].anyKey.dialNamed("ioredis")
+	routed.play(setBRuns)
+	standalone.play(setBRuns)
+	for _, node := range nodes {
+		node.changeExchange(func(n *watchNode) { n.exchange.Forgetful, n.exchange.StartedAt = true, n.Now() })
+	}
+	routed.play(setB + " -> -TRYAGAIN: …restarted…\n" + setB + " -> -TRYAGAIN: …restarted…")
+	standalone.play(setBRuns)
 }
