@@ -1,4 +1,4 @@
-# The image has one static program, and runs as an unprivileged user. See docs/kubernetes.md.
+# The image has one static program, and runs as an unprivileged user. See docs/operating/kubernetes.md.
 FROM golang:1.26.8 AS build
 WORKDIR /src
 COPY go.mod go.sum ./

@@ -58,7 +58,7 @@ type Change struct {
 	// Version grows with each of the key's changes, except across a gap.
 	Version int64
 	Time    time.Time
-	// Value is a string's. Fields has it too, and a collection's members: see docs/feeds.md.
+	// Value is a string's. Fields has it too, and a collection's members: see docs/contributing/details/feeds.md.
 	Value  string
 	Fields map[string]string
 }

@@ -1,5 +1,5 @@
 # Example Prometheus rules. They expect one cluster, scraped by a job named
-# "homestead". docs/failures.md says what to do about each.
+# "homestead". docs/operating/failures.md says what to do about each.
 groups:
   - name: homestead
     rules:
@@ -154,7 +154,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "Sends have failed at their receivers"
-          description: "They are in the stream homestead:send-errors. See docs/sends.md."
+          description: "They are in the stream homestead:send-errors. See docs/using/sends.md."
 
       - alert: HomesteadFeedsLate
         expr: max(homestead_feed_lag_seconds) > 30
@@ -169,7 +169,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "The feeds have lost changes, and their readers get an error"
-          description: "See docs/feeds.md."
+          description: "See docs/using/feeds.md."
 
       - alert: HomesteadBackupFailing
         expr: homestead_backup_failing == 1
@@ -185,7 +185,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} cannot use its bucket for history"
-          description: "Its log says why. Its disk fills faster meanwhile, and erased users are not purged. See docs/history-bucket.md."
+          description: "Its log says why. Its disk fills faster meanwhile, and erased users are not purged. See docs/operating/history-bucket.md."
 
       - alert: HomesteadBackupOld
         expr: max(homestead_backup_age_seconds) > 300
@@ -193,4 +193,4 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "The backup lacks the writes of the last {{ $value | humanizeDuration }}"
-          description: '"homestead status" says why. See docs/backups.md. A first backup also counts as old until its copy is done.'
+          description: '"homestead status" says why. See docs/operating/backups.md. A first backup also counts as old until its copy is done.'

@@ -63,6 +63,7 @@ This index is generated from the files' titles, by `go test ./test/manual -updat
 - [What stays in memory, and how the rest is read](decisions/hot-and-cold-reads.md)
 - [Hot data in tables outside the heap](decisions/hot-table.md)
 - [Importing from a source that is in use](decisions/import.md)
+- [Input that waits for the beat](decisions/input-that-waits-for-the-beat.md)
 - [Manifests for Kubernetes](decisions/kubernetes.md)
 - [Large writes: a connection for leases, and a probe before ordering](decisions/large-writes.md)
 - [Leads avoid machines that stall](decisions/leads-avoid-stalls.md)
@@ -139,6 +140,7 @@ This index is generated from the files' titles, by `go test ./test/manual -updat
 - [The baseline, timed against later versions](measurements/baseline.md)
 - [What a write and a round cost](measurements/cost-of-a-write.md)
 - [What the fixes cost](measurements/cost-of-the-fixes.md)
+- [Figures of v0.4.0 to v0.8.0](measurements/earlier-releases.md)
 - [Figures of the first design](measurements/early-figures.md)
 - [The first design on separate machines](measurements/early-scale.md)
 - [Cutting a flat profile](measurements/flat-profile.md)

@@ -60,7 +60,7 @@ This was also why three million orders took five minutes to preload. Each is fou
 
 ## At full rate: still a miss
 
-[The manual](../../docs/performance.md#order-history) has four runs of `orders.json` at 400,000 on 32 cores. v0.6.0, with 160 MiB, had refused 23% of reads at 72 µs an operation. With 96 MiB and the page cache, the better run refused none, at 50 µs, and read the disk 0.02 times an operation. It missed both p99s. Without the page cache a third of reads are still refused, at 0.12 to 0.14 reads an operation.
+[The manual](../../docs/reference/performance.md#order-history) has four runs of `orders.json` at 400,000 on 32 cores. v0.6.0, with 160 MiB, had refused 23% of reads at 72 µs an operation. With 96 MiB and the page cache, the better run refused none, at 50 µs, and read the disk 0.02 times an operation. It missed both p99s. Without the page cache a third of reads are still refused, at 0.12 to 0.14 reads an operation.
 
 - The preload fell only from 318 to 218 s, and now fills 22 cores. So the serial loads had hidden a second limit: twelve copies each compress an order three times, and collect it.
 - Collections took 16 to 21% of the CPU. Two entries in three are dead, and each is decoded and looked up before that is known.

@@ -15,7 +15,7 @@ v0.3.0 promised that a confirmed write is served or awaited while any member's d
 
 Read literally, the promise cannot be met. X logs a write. Z takes the lane over, and logs an entry at a higher epoch. Y takes it over in turn, adopts X's write, and confirms it with its opening entry. If Y is then emptied, and X is put back to before that opening, the disks are just as they would be had Z's entry been confirmed instead. One of the two runs must lose. `TestAnAdoptedWriteIsHeldOnlyWithItsOpening` has the model show both.
 
-So the promise became [a fault model](../../docs/promises.md#the-fault-model), in which an adopted write is held only along with its opening.
+So the promise became [a fault model](../../docs/contributing/details/promises.md#the-fault-model), in which an adopted write is held only along with its opening.
 
 ## Epochs leap
 

@@ -23,4 +23,4 @@ So for each new name, one of the two regions has to be slow, and which one must 
 | Draw the partition to a region that reads it and finds nothing | A write that follows a read by a far round trip would be quick. | Libraries write at once. Each read of a missing key would also store a header in twelve copies. |
 | **Name the region** | Every first write is quick. | It needs a prefix, which those libraries all take. |
 
-The last is what the [manual](../../docs/travel.md) advises. None of the others was built.
+The last is what the [manual](../../docs/using/travel.md) advises. None of the others was built.

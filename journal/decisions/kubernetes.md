@@ -11,4 +11,4 @@ There was no way to run on Kubernetes, and the obvious manifests fail in three w
 | A balancing Service only for gateways | One for nodes too | A pod has one readiness. A node's must be `/readyz`, to pace updates, and that fails on every node when two far regions are down. |
 | Plain files | A Helm chart or an operator | `init` already holds the secrets and knows the shape. |
 
-No container engine was available. A real API server checks the manifests, and namespaces stand in for the kubelet: see [what was tested](../../docs/kubernetes.md).
+No container engine was available. A real API server checks the manifests, and namespaces stand in for the kubelet: see [what was tested](../../docs/operating/kubernetes.md).

@@ -17,7 +17,7 @@ All six are in commit `e30975a`, where `go test -bench Study -benchtime 1x ./int
 | First write | On any write from elsewhere, with no hysteresis. It breaks the first rule. |
 | First write, guarded | By the kept policy's rules for writes, ignoring reads. |
 | First reads, original | On a read if it was unused for 10 s, else on a write. It then stays for 10 s. |
-| First reads, kept | As [the manual](../../docs/travel.md) says. |
+| First reads, kept | As [the manual](../../docs/using/travel.md) says. |
 
 ## How they were measured
 

@@ -13,7 +13,7 @@ A leader that serves clearly worse than another member would hands its cell over
 | `it is starved of processor time` | A call would wait over 5 ms on average because the process is not allowed to run, as under a CPU quota, and over twice as long as for the other. | About 3 s |
 | `it lacks entries that are kept for other regions` | It was rebuilt while two regions were away. | About a quarter of a second |
 
-No lane changes region. The node takes the lead back once it is as well as its successor, is idle and warm, and has rested for 3 s. Each relapse doubles the rest, up to five minutes. While it rests it counts as being as slow as it was, so a fault that would slow any leader seldom moves. Load is not an illness, and has [its own rules](../../docs/failures.md#a-node-is-slow). A node that is overloaded also waits 150 ms longer before it stands against a silent leader.
+No lane changes region. The node takes the lead back once it is as well as its successor, is idle and warm, and has rested for 3 s. Each relapse doubles the rest, up to five minutes. While it rests it counts as being as slow as it was, so a fault that would slow any leader seldom moves. Load is not an illness, and has [its own rules](../../docs/operating/failures.md#a-node-is-slow). A node that is overloaded also waits 150 ms longer before it stands against a silent leader.
 
 ## Where leads go
 
@@ -26,11 +26,11 @@ Each node is planned to lead the same number of cells. Two things move a lead aw
 
 The member must have a warm cache. The lead returns to its planned node once that has room for it. If all nodes are equally busy, nothing moves.
 
-A handover holds its shard's reads up for a few milliseconds. A write that arrives just after one can take an extra round trip to the nearest region. While an [upgrade from v0.6.0](../../docs/upgrading.md) is unfinished, load moves no lead, and a handover holds reads up for as much as 300 ms.
+A handover holds its shard's reads up for a few milliseconds. A write that arrives just after one can take an extra round trip to the nearest region. While an [upgrade from v0.6.0](../../docs/operating/upgrading.md) is unfinished, load moves no lead, and a handover holds reads up for as much as 300 ms.
 
 ## Links that stall
 
-Traffic goes through a third region when a link holds messages up for over 250 ms, as one does that loses many packets. The nodes log `the link to a region stalls`, and use the link again once it has been punctual for 5 s. They keep using it if there is no way around. Until [an upgrade](../../docs/upgrading.md) from v0.6.0 is finished, they notice fewer stalls.
+Traffic goes through a third region when a link holds messages up for over 250 ms, as one does that loses many packets. The nodes log `the link to a region stalls`, and use the link again once it has been punctual for 5 s. They keep using it if there is no way around. Until [an upgrade](../../docs/operating/upgrading.md) from v0.6.0 is finished, they notice fewer stalls.
 
 ## Dead connections
 
@@ -59,7 +59,7 @@ When the region returns, its clients may come back at once. Each shard passes th
 
 Add nodes together rather than one by one, or some replicas will move twice. A cell keeps all three replicas until the new one has caught up, and all regions but one have the writes that it copied. So a move takes a second or two longer than its copy, and waits while two regions are out of reach. A node sends one copy at a time, and receives one. Leads are spread last.
 
-A move is withdrawn if its new node has [too little room](../../docs/failures.md#disks-fill), or does not answer the cell's leader for 10 s. The replica goes to another node, and the first shows `takes no replicas` for a minute before it is tried again. If no node can take it, the move waits, and goes on as soon as you make room or add a node. It holds up no other move meanwhile, and nor does one that has lasted over a minute.
+A move is withdrawn if its new node has [too little room](../../docs/operating/failures.md#disks-fill), or does not answer the cell's leader for 10 s. The replica goes to another node, and the first shows `takes no replicas` for a minute before it is tried again. If no node can take it, the move waits, and goes on as soon as you make room or add a node. It holds up no other move meanwhile, and nor does one that has lasted over a minute.
 
 ## Moves of homes
 
@@ -88,7 +88,7 @@ After an `HS.MOVE` without `PIN`, the partition counts as having moved twice, so
 
 ## Turns of scripts
 
-A script that needs more than 0.4 ms is [expensive](../../docs/limits.md#expensive-requests): it starts again in the background. Only its own partition's later writes wait for it. While it runs there, it takes one processor.
+A script that needs more than 0.4 ms is [expensive](../../docs/reference/limits.md#expensive-requests): it starts again in the background. Only its own partition's later writes wait for it. While it runs there, it takes one processor.
 
 Scripts that need more take turns, so that runaways cannot fill a node. One that gets no turn within its 1.7 s gets `TRYAGAIN`, and has written nothing.
 

@@ -61,7 +61,7 @@ The plan was to drop the saved addresses, and delete the guards on them. Neither
 
 Put back the disks *and* the caches of all of a write's holders, on their own machines, and reboot. Every bit is then as if the write had never been made.
 
-The same goes for a cluster whose regions have all moved at once, on an order, and all return to the folders that it gave up. One that has moved without an order does notice its return. Both cases are [assumptions](../../docs/promises.md#what-they-rest-on).
+The same goes for a cluster whose regions have all moved at once, on an order, and all return to the folders that it gave up. One that has moved without an order does notice its return. Both cases are [assumptions](../../docs/contributing/details/promises.md#what-they-rest-on).
 
 ## All regions but an empty one return
 

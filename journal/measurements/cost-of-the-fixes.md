@@ -1,6 +1,6 @@
 # What the fixes cost
 
-The [reference workload](../../docs/performance.md#the-reference-workload) at 400,000 operations a second, three runs in turn with v0.5.0 (093aae1) on one 32-core machine.
+The [reference workload](../../docs/reference/performance.md#the-reference-workload) at 400,000 operations a second, three runs in turn with v0.5.0 (093aae1) on one 32-core machine.
 
 | Commit | Write p99, ms | v0.5.0's | Operations per core-second | v0.5.0's |
 |---|---|---|---|---|

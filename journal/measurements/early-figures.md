@@ -1,6 +1,6 @@
 # Figures of the first design
 
-These were measured on v0.2.0 and the builds around it, which kept everything in Pebble and had a goroutine for each socket. [Performance](../../docs/performance.md) has today's.
+These were measured on v0.2.0 and the builds around it, which kept everything in Pebble and had a goroutine for each socket. [Performance](../../docs/reference/performance.md) has today's.
 
 They are from one host that runs twelve nodes and the generator, with fsync, default settings and the reference round trips. Load is open-loop, and every answer is checked. [Benchmarking](../../docs/contributing/benchmarking.md) explains the tool, and [another page](early-scale.md) has runs on separate machines.
 

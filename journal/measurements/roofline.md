@@ -33,7 +33,7 @@ The *skeleton* is a throwaway cluster that does only what cannot be avoided: it 
 | Syncs, a write | Four a batch | 0.09 | 0.10 | 0.08 |
 | Writes of 8 cores over those of 4 | 2 | | 1.07 | [No better](../decisions/threads.md#measurements) |
 
-"Now" has the medians of [the manual's runs](../../docs/performance.md#the-reference-workload), but for the commit and the last row. The v0.4.0 column was measured earlier. Beside those runs, v0.4.0 had a p99 of 79.2 ms, 8.0 and 15.7 cores, and 3,410, 6,430 and 18,100 bytes.
+"Now" has the medians of [the manual's runs](../../docs/reference/performance.md#the-reference-workload), but for the commit and the last row. The v0.4.0 column was measured earlier. Beside those runs, v0.4.0 had a p99 of 79.2 ms, 8.0 and 15.7 cores, and 3,410, 6,430 and 18,100 bytes.
 
 `homestead bench` prints all of these but the last, and [each stage of the wait](../../docs/contributing/metrics.md#a-writes-stages).
 

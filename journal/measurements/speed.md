@@ -107,7 +107,7 @@ What was saved is the cost that does not grow with load. The rest is flat. At 1,
 
 ## The figures of v0.4.0
 
-One 32-vCPU AMD EPYC virtual machine, three alternating runs each, with figures past the limits in bold. The generator then shared the nodes' cores and did not wait for the preload to be saved, so these do not compare with [today's](../../docs/performance.md).
+One 32-vCPU AMD EPYC virtual machine, three alternating runs each, with figures past the limits in bold. The generator then shared the nodes' cores and did not wait for the preload to be saved, so these do not compare with [today's](../../docs/reference/performance.md).
 
 ### The reference workload
 
@@ -151,6 +151,6 @@ This is a lighter workload, without travel, tokens or `ONCE`, at 400,000 operati
 
 ## After patches, actors and early shipping
 
-[The manual](../../docs/performance.md) has the runs, of c081410 for the reference workload and c617fa0 for the rest on one host. By the medians, against v0.4.0, the write p99 fell by 6.3 ms at 110,000 and 6.5 at 400,000. Work for each core is 0.93, 1.20 and 1.04 times as much at 110,000, 400,000 and 1,100,000, and 0.71 of Valkey's.
+[The manual](../../docs/reference/performance.md) has the runs, of c081410 for the reference workload and c617fa0 for the rest on one host. By the medians, against v0.4.0, the write p99 fell by 6.3 ms at 110,000 and 6.5 at 400,000. Work for each core is 0.93, 1.20 and 1.04 times as much at 110,000, 400,000 and 1,100,000, and 0.71 of Valkey's.
 
 At 110,000 the nodes sync a third more often than before, which probably is the loss. At 1,100,000 the kernel took 3.8 to 4.0 µs an operation against 3.1 to 4.0, which offsets part of what was saved above it. Neither was profiled. The second run at 110,000 wrote and allocated nearly twice as much as the others, so it may have begun while the preload was still being saved.

@@ -1,6 +1,6 @@
 # The shop beside v0.8.0
 
-The changes to [rounds](../decisions/one-round-a-beat.md), [frames](../decisions/cost-of-a-frame.md) and [followers](../decisions/followers-backlog.md), together. The baseline is 0f80ce17, which is v0.8.0 with emulated disks. Builds ran in turn under the newer one's generator, each with its compiler's profile, on a 32-core AMD EPYC virtual machine that ran nothing else. All had `--users 100000 --emulated-disks --await-saving=false`. No run gave a wrong answer. A star marks a run in which the hypervisor took over a core on average. [Performance](../../docs/performance.md#the-shop) has the latest runs.
+The changes to [rounds](../decisions/one-round-a-beat.md), [frames](../decisions/cost-of-a-frame.md) and [followers](../decisions/followers-backlog.md), together. The baseline is 0f80ce17, which is v0.8.0 with emulated disks. Builds ran in turn under the newer one's generator, each with its compiler's profile, on a 32-core AMD EPYC virtual machine that ran nothing else. All had `--users 100000 --emulated-disks --await-saving=false`. No run gave a wrong answer. A star marks a run in which the hypervisor took over a core on average. [Performance](../../docs/reference/performance.md#the-shop) has the latest runs.
 
 | Run | Build | Operations a core | Write p99, ms | Read p99, ms |
 |---|---|---|---|---|

@@ -84,6 +84,6 @@ A region's death at the whole peak was run only with cold followers and flapping
 
 ## All 40 million users
 
-[Performance](../../docs/performance.md#separate-machines) has the run on 48 nodes. The peak was carried, where v0.6.0 had refused 1.2% of writes on other such machines. In the burst it had refused 44%. No answer was wrong, with 82 million reads in the audit.
+[Performance](../../docs/reference/performance.md#separate-machines) has the run on 48 nodes. The peak was carried, where v0.6.0 had refused 1.2% of writes on other such machines. In the burst it had refused 44%. No answer was wrong, with 82 million reads in the audit.
 
 **The burst that twelve nodes had passed failed on 48.** Nodes took 1.7 to 1.9 cores, against about 1.5, and saturate near 1.9. Three things differ, and they were not separated: orders were JSON so as to fit the disks, each node has more peers to send frames to, and the burst lasted long enough for merges to settle in. Refusals grew over its first three minutes. Nodes also handed over 20 to 60 leads each, counting the preload. No probe ran on these machines.

@@ -48,7 +48,7 @@ func goRedis(t *testing.T, addr string, cluster bool) shopper {
 	client := connectGoRedis(t, addr, cluster)
 	return func(ctx context.Context, user string) (string, error) {
 		balance, cart := keysOf(user)
-		// A transaction alone would not refresh the slot map; see docs/clients.md.
+		// A transaction alone would not refresh the slot map; see docs/using/clients.md.
 		if err := client.HGetAll(ctx, cart).Err(); err != nil {
 			return "", err
 		}

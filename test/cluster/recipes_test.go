@@ -18,7 +18,7 @@ type recipes struct {
 
 // manualsRecipes fails if the page has a request that it does not run.
 func manualsRecipes(w world) {
-	page, err := os.ReadFile("../../docs/modelling.md")
+	page, err := os.ReadFile("../../docs/using/modelling.md")
 	w.must(err)
 	r, text := &recipes{world: w}, string(page)
 	r.script = regexp.MustCompile("(?s)```lua\n(.*?)```").FindStringSubmatch(text)[1]

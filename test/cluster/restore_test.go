@@ -72,7 +72,7 @@ func (w world) expectBadToken(token any, key string) {
 	}
 }
 
-// These are the steps of docs/restoring.md, on machines that are rebooted, on those that are not, and on new ones.
+// These are the steps of docs/operating/restoring.md, on machines that are rebooted, on those that are not, and on new ones.
 func TestTheManualsRestore(t *testing.T) {
 	for machines, stop := range map[string]string{"running": "kill", "rebooted": "power-off", "new": "power-off"} {
 		t.Run(machines, func(t *testing.T) {

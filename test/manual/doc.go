@@ -1,2 +1,2 @@
-// Package manual checks the project's pages: their links, and the journal's index.
+// Package manual checks the project's pages: their links and length, and the journal's index.
 package manual

@@ -12,7 +12,7 @@ import (
 	"github.com/homestead-db/homestead/internal/transport/netem"
 )
 
-// Verbs lists the faults. docs/dev.md describes them.
+// Verbs lists the faults. docs/using/dev.md describes them.
 var Verbs = []string{"kill", "power-off", "wipe", "start", "reboot", "pause", "stall", "resume", "cut", "cut-from", "cut-to", "cap", "heal", "spawn"}
 
 // Undo maps each fault that lasts to the verb that ends it.

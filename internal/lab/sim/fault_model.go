@@ -8,7 +8,7 @@ import (
 	"github.com/homestead-db/homestead/internal/core/lane"
 )
 
-// This file holds the nemesis, and the nodes, to the fault model of docs/promises.md.
+// This file holds the nemesis, and the nodes, to the fault model of docs/contributing/details/promises.md.
 
 // mayLose reports whether nodes' disks may be destroyed.
 //

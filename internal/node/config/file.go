@@ -22,7 +22,7 @@ const (
 )
 
 // File is the content of a node's or gateway's TOML file. Relative paths start
-// from the file's folder. docs/configuration.md explains every key.
+// from the file's folder. docs/operating/configuration.md explains every key.
 type File struct {
 	Version      int    `toml:"version"`
 	ClusterFile  string `toml:"cluster_file"`

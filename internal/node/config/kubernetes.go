@@ -20,7 +20,7 @@ func KubernetesExample() string {
 	text := strings.Replace(ExampleDescription, `"west-gateway"`, `"west-gateway-1"`, 1)
 	text = regexp.MustCompile(`name = "([a-z-]+)(-\d)", host = [^}]*`).ReplaceAllString(text, `name = "$1$2", host = "$1$2.$1.homestead.svc.cluster.local." `)
 	text = strings.Replace(text, "gateways =", `client_names = ["west-gateway-clients.homestead.svc"]`+"\ngateways =", 1)
-	return strings.Replace(text, "[[region]]", `# See docs/kubernetes.md.
+	return strings.Replace(text, "[[region]]", `# See docs/operating/kubernetes.md.
 [kubernetes]
 image = "registry.example.com/homestead:1"
 namespace = "homestead"

@@ -89,7 +89,7 @@ func (a *adviser) heedWarnings() {
 	}
 	having(slowDisk, func(n NodeHealth) string { return n.Slow }, "Fix or replace the slow disks of %s")
 	having("", func(n NodeHealth) string { return strings.Join(n.GivenUp, "") },
-		`Delete what %s set aside, or first read it as "Data that was given up" in docs/failures.md says`)
+		`Delete what %s set aside, or first read it as "Data that was given up" in docs/operating/failures.md says`)
 	having("", func(n NodeHealth) string { return n.SparedList },
 		"Keep the objects listed by %s while any cluster that this one was copied from or to may run, or any old folder may return. Delete them after that")
 	for _, w := range bucketWarnings {

@@ -8,10 +8,10 @@ import (
 	"testing"
 )
 
-var update = flag.Bool("update", false, "rewrite the generated part of docs/commands.md")
+var update = flag.Bool("update", false, "rewrite the generated part of docs/reference/commands.md")
 
 const (
-	referencePath   = "../../../docs/commands.md"
+	referencePath   = "../../../docs/reference/commands.md"
 	referenceMarker = "<!-- The rest is generated from the command table: go test ./internal/redis/command -run Reference -update -->\n"
 )
 
@@ -48,7 +48,7 @@ func TestReferenceIsCurrent(t *testing.T) {
 			t.Fatal(err)
 		}
 	} else if generated != reference() {
-		t.Error("docs/commands.md is stale; run this test with -update")
+		t.Error("docs/reference/commands.md is stale; run this test with -update")
 	}
 }
 

@@ -246,7 +246,7 @@ var table = []struct {
 		{"xinfo", -2, ReadOnly, secondWord, xinfo, "STREAM|GROUPS|CONSUMERS key [group] [FULL [COUNT count]]", "Describes a stream, its groups or a group's consumers."},
 	}},
 	{"pubsub", []row{
-		{"publish", 3, publishes, oneKey, publish(false), "channel message", "Sends a message to the channel's subscribers [in every region](pubsub.md)."},
+		{"publish", 3, publishes, oneKey, publish(false), "channel message", "Sends a message to the channel's subscribers [in every region](../using/pubsub.md)."},
 		{"spublish", 3, publishes, oneKey, publish(true), "channel message", "PUBLISH for those who have used SSUBSCRIBE."},
 		{"subscribe", -2, subscribes, noKeys, nil, "channel [channel ...]", "Has the connection get the channels' messages."},
 		{"psubscribe", -2, subscribes, noKeys, nil, "pattern [pattern ...]", "SUBSCRIBE for the channels that match."},
@@ -287,7 +287,7 @@ var table = []struct {
 		{"command", -1, Connection, noKeys, nil, "[subcommand [arg ...]]", "Describes commands."},
 		{"config", -2, Connection, noKeys, nil, "GET parameter [parameter ...]", "Reports the settings that stock tools ask about."},
 		{"dbsize", 1, Connection | ReadOnly, noKeys, nil, "", "Counts the keys of the database, from any node."},
-		{"flushall", -1, Connection | Admin | Write, noKeys, nil, "[ASYNC|SYNC]", "Deletes every key, [only under `homestead dev`](dev.md#running-your-tests)."},
+		{"flushall", -1, Connection | Admin | Write, noKeys, nil, "[ASYNC|SYNC]", "Deletes every key, [only under `homestead dev`](../using/dev.md#running-your-tests)."},
 		{"flushdb", -1, Connection | Admin | Write, noKeys, nil, "[ASYNC|SYNC]", "Same as FLUSHALL."},
 		{"keys", 2, Connection | Admin | ReadOnly, noKeys, nil, "pattern", "Lists the keys that match, only under `homestead dev`."},
 		{"info", -1, Connection, noKeys, nil, "[section ...]", "Describes the server."},
@@ -298,7 +298,7 @@ var table = []struct {
 
 // unsupportedTable lists the Valkey commands that Homestead lacks.
 var unsupportedTable = []struct{ what, names string }{
-	{"Functions, apart from [Homestead's own](clients.md#settings-for-each-client)", "fcall fcall_ro function"},
+	{"Functions, apart from [Homestead's own](../using/clients.md#settings-for-each-client)", "fcall fcall_ro function"},
 	{"Waiting for replicas", "wait waitaof"},
 	{"Bitmaps and HyperLogLog", "bitcount bitfield bitfield_ro bitop bitpos getbit setbit pfadd pfcount pfdebug pfmerge pfselftest"},
 	{"Geospatial indexes", "geoadd geodist geohash geopos georadius georadius_ro georadiusbymember georadiusbymember_ro geosearch geosearchstore"},

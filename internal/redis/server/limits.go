@@ -10,7 +10,7 @@ import (
 	"github.com/homestead-db/homestead/internal/sys/openfiles"
 )
 
-// limits bound what clients can make a node hold. docs/limits.md lists them.
+// limits bound what clients can make a node hold. docs/reference/limits.md lists them.
 type limits struct {
 	connections int
 	// files may leave room for fewer.

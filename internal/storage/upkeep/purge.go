@@ -13,7 +13,7 @@ import (
 // deletion in any table. And nothing says where those lie that were overwritten long before. So a purge writes the
 // whole volume again, and one serves for all the erasures since the last. journal/decisions/erasure.md has the alternatives.
 
-// docs/erasing.md promises a day, of which feeds may take two hours. An erasure that just misses a purge waits
+// docs/operating/erasing.md promises a day, of which feeds may take two hours. An erasure that just misses a purge waits
 // for the end of that one, for a pause, and then for a purge of each of the node's volumes.
 const (
 	// The pause is cut short to fit all that into purgeCycle.

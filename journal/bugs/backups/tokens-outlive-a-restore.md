@@ -12,7 +12,7 @@ A token holds positions, which a restored cluster uses again. The manual had no 
 
 ## Fix
 
-[The steps](../../../docs/restoring.md) replace the key, and so do those for removing a member whose host was broken into. A restore cannot be told from the data alone: after a reboot, nothing on the nodes remembers the later history.
+[The steps](../../../docs/operating/restoring.md) replace the key, and so do those for removing a member whose host was broken into. A restore cannot be told from the data alone: after a reboot, nothing on the nodes remembers the later history.
 
 ## Cost
 

@@ -17,7 +17,7 @@
 
 **Cost.** A large batch is written to the disk once more, unless it is done before the system writes it back. Each spool has 512 KiB of memory outside the budget. A gateway now uses a temporary folder.
 
-**Without a file.** The sender was still held up past the spool's [limits](../../../docs/limits.md#overload), and on a disk that is nearly full or [frozen](frozen-disk-hangs-a-batch.md). With under 1 GiB to spare, one user got 200 repeats. Now it is held up for a second in each batch, and then read whatever the connection waits for. Up to 8 MiB stay in memory, on the budget. Beyond that the input is [only counted](unreadable-batch-repeats.md), and all that has not started is refused. The second and the 8 MiB are there so that a batch which is quick, or which the sockets would have held, loses nothing.
+**Without a file.** The sender was still held up past the spool's [limits](../../../docs/reference/limits.md#overload), and on a disk that is nearly full or [frozen](frozen-disk-hangs-a-batch.md). With under 1 GiB to spare, one user got 200 repeats. Now it is held up for a second in each batch, and then read whatever the connection waits for. Up to 8 MiB stay in memory, on the budget. Beyond that the input is [only counted](unreadable-batch-repeats.md), and all that has not started is refused. The second and the 8 MiB are there so that a batch which is quick, or which the sockets would have held, loses nothing.
 
 That costs availability. On such a node a large batch from any redis-py gets `TRYAGAIN:` for most of its requests, 56,780 of 60,000 in the script, though its client may have no timeout and would have been served whole. Nothing tells the two apart.
 

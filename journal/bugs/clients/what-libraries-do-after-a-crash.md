@@ -1,6 +1,6 @@
 # What libraries do that no server can prevent
 
-**Found by** models, testing clients. These stay open, as [traps in the manual](../../../docs/clients.md#traps). Each was run against Valkey 9.1 as the control, with redis-py 7.4, ioredis 6.2, go-redis 9.24, redis-rb 4.8 and phpredis 5.3.7.
+**Found by** models, testing clients. These stay open, as [traps in the manual](../../../docs/using/clients.md#traps). Each was run against Valkey 9.1 as the control, with redis-py 7.4, ioredis 6.2, go-redis 9.24, redis-rb 4.8 and phpredis 5.3.7.
 
 | The library | On Valkey | Why a server cannot help |
 |---|---|---|

@@ -16,7 +16,7 @@ A load that a member has logged and never applied makes its claim when the leade
 
 **Cost.** A field each in a checkpoint's lanes, `Pulse` and `Report`, in format 5. A member that returns between a load and the end of its recovery delays that by some 5 s, or by 10 s if standing aside comes to nothing. A leader that needs the claimant's vote rebuilds it a second later.
 
-**Left.** In the third case the write is awaited, and the cluster cannot serve it from the copy. It takes the folders that confirmed it, or an operator who reads [what was set aside](../../../docs/failures.md#data-that-was-given-up). Where Raft overwrites a load that no checkpoint had saved, the shard waits in the same way, and nothing is set aside. The models have no loads in doubt. To them the first step is a silent member, the second a cell that forms with all that its members have, and the third a recovery that does not move.
+**Left.** In the third case the write is awaited, and the cluster cannot serve it from the copy. It takes the folders that confirmed it, or an operator who reads [what was set aside](../../../docs/operating/failures.md#data-that-was-given-up). Where Raft overwrites a load that no checkpoint had saved, the shard waits in the same way, and nothing is set aside. The models have no loads in doubt. To them the first step is a silent member, the second a cell that forms with all that its members have, and the third a recovery that does not move.
 
 | Rejected | Why |
 |---|---|

@@ -12,4 +12,4 @@ One node's disk filled, and counted as stalled. Its peers went on, and the data 
 
 **Tests.** `TestADiskThatWasTooSmallCatchesUpOnceTheDataFits`, `TestADiskThatIsTooSmallSeldomCopiesAndStillMakesAQuorum`, and on real processes `TestOneSmallDiskCatchesUpOnceTheDataFits`. The first had gone from ample to exhausted with one key, as no disk does that only its node writes to. It now has a reserve, and the staged copy counts against it.
 
-**What cannot be done.** A disk whose reserve has gone to something else, or to an earlier release, has room for nothing. Only erasing a replica before it has a copy would free any, and rule 2 of [the fault model](../../../docs/promises.md#the-fault-model) forbids that. It waits for an operator, and status says so. `TestADiskWhoseReserveIsGoneCatchesUpOnceTheDataFits` is expected to fail.
+**What cannot be done.** A disk whose reserve has gone to something else, or to an earlier release, has room for nothing. Only erasing a replica before it has a copy would free any, and rule 2 of [the fault model](../../../docs/contributing/details/promises.md#the-fault-model) forbids that. It waits for an operator, and status says so. `TestADiskWhoseReserveIsGoneCatchesUpOnceTheDataFits` is expected to fail.

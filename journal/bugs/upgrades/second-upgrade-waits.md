@@ -16,7 +16,7 @@ Compare a cluster that was upgraded, confirmed writes, and came up after a reboo
 
 Nothing sound tells the two apart. Files' times change with a copy. Later entries in a log show only that the old release ran there, as it would on a machine that booted an old image, and not that anybody gave up the upgraded folders' writes. Letting shift 0 pass, or dropping the roster at a conversion, would lose those silently.
 
-Going back was a restore, and a restore needs its order. v0.5.0 could not ask for it, so the next upgrade does. [The manual](../../../docs/upgrading.md) now has the step.
+Going back was a restore, and a restore needs its order. v0.5.0 could not ask for it, so the next upgrade does. [The manual](../../../docs/operating/upgrading.md) now has the step.
 
 ## Tests
 

@@ -15,7 +15,7 @@ client = connect(host=host, port=int(port))
 
 def shop(user):
     balance, cart, order = (f"{name}:{{{user}}}" for name in ("balance", "cart", "order"))
-    # A transaction alone would not refresh the slot map; see docs/clients.md.
+    # A transaction alone would not refresh the slot map; see docs/using/clients.md.
     client.hgetall(cart)
     with client.pipeline(transaction=True) as tx:
         tx.set(balance, 700, nx=True).hset(cart, "kettle", 1).execute()

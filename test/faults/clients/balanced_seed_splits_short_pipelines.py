@@ -1,4 +1,4 @@
-"""Programs use redis.RedisCluster as docs/clients.md advises: one address that outlives the nodes (here a round-robin balancer that keeps the client's address), and
+"""Programs use redis.RedisCluster as docs/using/clients.md advises: one address that outlives the nodes (here a round-robin balancer that keeps the client's address), and
 dynamic_startup_nodes=False. Threads send short pipelines (DEL, RPUSH a, RPUSH b). Their node gets SIGTERM. After a pipeline without an error, its list must be [a, b].
 --control makes the balancer always prefer the same node. --stops=N (6). --no-script leaves out the script_load with which each program begins."""
 from lib.real import *

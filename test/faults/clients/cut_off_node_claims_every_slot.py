@@ -1,5 +1,5 @@
 """Ten go-redis cluster clients on their defaults, and ten of rueidis, write only a key that a healthy node leads. Another node is cut off from its peers, but not
-from clients. After 10 s, hardly any write may fail. Needs Go. --control kills that node instead. --second sets ClusterStateReloadInterval as docs/clients.md advises."""
+from clients. After 10 s, hardly any write may fail. Needs Go. --control kills that node instead. --second sets ClusterStateReloadInterval as docs/using/clients.md advises."""
 from lib.real import *
 
 GO = """package main

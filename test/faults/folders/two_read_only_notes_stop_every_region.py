@@ -1,5 +1,5 @@
 """promises.md, rule 4: "One lost disk in each region needs no operator." failures.md: a node that cannot update its note "steps aside".
-known-issues.md allows a wait only if that node alone has the shard's last entry.
+open-bugs.md allows a wait only if that node alone has the shard's last entry.
 
 An idle cluster loses power. Two machines of nine, in different regions, boot with the disks under their notes read-only. All nine data folders
 are sound. The other seven nodes must serve. With --control those two machines instead lose their data disks and their notes altogether.

@@ -2,7 +2,7 @@
 from concurrent.futures import ThreadPoolExecutor
 from lib.dev import *
 
-ALLOWED_MIB = 3 * 64  # by docs/sizing.md
+ALLOWED_MIB = 3 * 64  # by docs/operating/sizing.md
 
 with cluster("--port", "0") as c:
     c.restart(memory="64MiB")

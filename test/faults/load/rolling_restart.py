@@ -1,4 +1,4 @@
-"""A region's nodes are restarted as docs/deploying.md says. At most two seconds may have a read p99 over 50 ms."""
+"""A region's nodes are restarted as docs/operating/deploying.md says. At most two seconds may have a read p99 over 50 ms."""
 from lib.load import *
 
 with loaded(phases=[{"seconds": 20}]) as (c, bench):

@@ -2,7 +2,7 @@
 It must wait for that pod, never leave fewer than two ready, and end with the new image everywhere."""
 from lib.kube import *
 
-LOOP = re.search(r"^for pod in .*?^done$", open("docs/kubernetes.md").read(), re.M | re.S)[0]
+LOOP = re.search(r"^for pod in .*?^done$", open("docs/operating/kubernetes.md").read(), re.M | re.S)[0]
 
 with control_plane() as (example, init):
     init(example)
