@@ -123,6 +123,8 @@ type ForwardResponse struct {
 	// Moved, if it has any Moves, takes the place of the answer to a read.
 	Moved Moved
 	Receipt
+	// Logged says that the lane has the whole receipt too, and so mostly brings it first. It is not sent.
+	Logged bool
 }
 
 // A Turn orders a lane's responses as they were run. Positions cannot, as many share one.

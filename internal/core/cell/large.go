@@ -33,6 +33,39 @@ const (
 	Requests
 )
 
+// A Patience says how long a busy node may keep a message for a frame that goes to its peer anyway.
+type Patience uint8
+
+// The degrees of patience, from the least.
+const (
+	Prompt    Patience = iota
+	UntilBeat          // which may be the one that has just come
+	PastBeat           // and so until the one after
+)
+
+// PatienceOf returns a message's.
+func PatienceOf(message wire.Value) Patience {
+	switch m := message.(type) {
+	case *group.Raft:
+		if m.Leisurely {
+			return PastBeat
+		}
+	case *relay.Envelope:
+		return PatienceOf(m.Body)
+	case *call.ForwardRequest:
+		if m.Request.Kind == call.Write { // which would only wait for its home's beat
+			return UntilBeat
+		}
+	case *call.ForwardResponse:
+		if m.Logged {
+			return PastBeat
+		}
+	case *relay.Visit:
+		return UntilBeat
+	}
+	return Prompt
+}
+
 // Classify returns the series of a message that a cell sends, and whether it is large.
 func Classify(message wire.Value) (_ Series, large bool) {
 	switch m := message.(type) {

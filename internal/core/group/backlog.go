@@ -56,7 +56,7 @@ func (b *backlog) hurries(now time.Duration) bool { return now-b.appliedAt > hol
 
 func (b *backlog) promptAll() {
 	for _, p := range b.leader.peers {
-		if p.ticket != 0 && !p.stale {
+		if p.ticket != 0 && !p.stale && (p.flowing || b.env.Now() >= p.crossingUntil) {
 			b.feed(p)
 		}
 	}

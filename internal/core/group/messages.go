@@ -215,7 +215,7 @@ type Raft struct {
 	RejectHint uint64
 	Context    []byte
 	Entries    []raftpb.Entry
-	// Leisurely says that nobody waits for these entries to be acknowledged.
+	// Leisurely says that nobody waits for this append, or this acknowledgement.
 	Leisurely bool
 }
 

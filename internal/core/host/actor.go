@@ -39,10 +39,11 @@ type actor struct {
 
 	// What it has left.
 	left      report
-	spool     sendBuffer
 	ended     []*call.Call
 	wantsSync bool
 	scouts    bool
+
+	convoys map[convoy]time.Duration // and when each ends
 
 	expected [16]*forward.Request // the next calls, while they are loaded ahead
 	ahead    prefetch.Batch

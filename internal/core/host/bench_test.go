@@ -21,13 +21,14 @@ func (f *lastFrame) Send(_ topology.NodeID, _ transport.Class, frame []byte) { f
 
 func BenchmarkFrame(b *testing.B) {
 	env, h := new(lastFrame), &Host{byShard: make([]atomic.Pointer[cell.Cell], 1), founding: new(founding.Member)}
-	h.outbox.init(Config{Env: env}, &h.format, h.founding)
+	h.env = env
+	h.outbox = new(h.newOutbox())
 	m := &router.Outcome{Result: call.Result{Reply: make([]byte, 100)}}
 	encode := func() {
 		for range 8 {
 			h.outbox.add(1, transport.Calls, 0, m)
 		}
-		h.outbox.flush()
+		h.outbox.flush(cell.Prompt)
 	}
 	encode()
 	b.Run("encode", func(b *testing.B) {

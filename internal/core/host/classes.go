@@ -22,23 +22,23 @@ type convoy struct {
 }
 
 // travelsAsLarge reports whether a message must leave the class of Writes.
-func (o *outbox) travelsAsLarge(sp *sendBuffer, m spooled) bool {
-	if m.series == cell.Loose || !m.large && len(sp.convoys) == 0 {
-		return m.large
+func (a *actor) travelsAsLarge(c convoy, large bool) bool {
+	if c.series == cell.Loose || !large && len(a.convoys) == 0 {
+		return large
 	}
-	c, now := convoy{m.node, m.series}, o.env.Now()
-	maps.DeleteFunc(sp.convoys, func(_ convoy, until time.Duration) bool { return now >= until })
-	_, formed := sp.convoys[c]
-	if m.large {
+	now, o := a.host.env.Now(), &a.part.outbox
+	maps.DeleteFunc(a.convoys, func(_ convoy, until time.Duration) bool { return now >= until })
+	_, formed := a.convoys[c]
+	if large {
 		if ahead := o.frames[address{c.to, transport.Writes}]; ahead != nil && !formed {
-			o.send(ahead)
+			o.end(ahead)
 		}
-		if sp.convoys == nil {
-			sp.convoys = map[convoy]time.Duration{}
+		if a.convoys == nil {
+			a.convoys = map[convoy]time.Duration{}
 		}
-		sp.convoys[c] = now + convoyTime
+		a.convoys[c] = now + convoyTime
 	}
-	return m.large || formed
+	return large || formed
 }
 
 // clockProbe makes a task of a gauge's message. It does the part that is timed on the
@@ -46,11 +46,11 @@ func (o *outbox) travelsAsLarge(sp *sendBuffer, m spooled) bool {
 func (h *Host) clockProbe(e *Event) {
 	switch m := e.message.(type) {
 	case *flow.Probe:
-		h.outbox.sendNow(address{e.from, transport.Control}, m.Answer())
+		h.sendNow(address{e.from, transport.Control}, m.Answer())
 		*e = Task(func() {})
 	case *flow.Booking:
 		if answer := h.gauges.Book(m); answer != nil {
-			h.outbox.sendNow(address{e.from, transport.Control}, answer)
+			h.sendNow(address{e.from, transport.Control}, answer)
 			*e = Task(func() {})
 		} else {
 			*e = Task(h.stirAll)
@@ -75,13 +75,13 @@ func (e gaugeEnv) Send(to topology.NodeID, probe *flow.Probe) {
 	if len(probe.Padding) > 0 {
 		class = transport.Large
 	}
-	e.host.outbox.sendNow(address{to, class}, probe)
+	e.host.sendNow(address{to, class}, probe)
 }
 
 func (e gaugeEnv) AskCoordinator(m *flow.Booking) (sent bool) {
 	coordinator := topology.NodeID(e.host.coordinatorID.Load())
 	if sent = coordinator != 0 && coordinator != e.host.cfg.Self.ID; sent {
-		e.host.outbox.sendNow(address{coordinator, transport.Control}, m)
+		e.host.sendNow(address{coordinator, transport.Control}, m)
 	}
 	return sent
 }

@@ -92,7 +92,7 @@ func (h *Host) Accept(from topology.NodeID, frame []byte, events []Event) ([]Eve
 
 // An interception is the memory for answering one frame's reads.
 type interception struct {
-	spool     sendBuffer
+	encoder
 	replies   frame
 	outcome   router.Outcome
 	batches   proxy.Answerer
@@ -104,11 +104,10 @@ var interceptions = sync.Pool{New: func() any { return new(interception) }}
 // intercept answers the reads that need no waiting, and returns the other events.
 func (h *Host) intercept(from topology.NodeID, events []Event) (rest []Event) {
 	s := interceptions.Get().(*interception)
-	rest, s.replies.address = events[:0], address{from, transport.Calls}
+	rest, s.encoder, s.replies.address = events[:0], h.newEncoder(), address{from, transport.Calls}
 	reply := func(shard topology.Shard, message wire.Value) {
-		h.outbox.write(&s.spool, spooled{address: s.replies.address}, shard, message)
-		for _, encoded := range s.spool.drain {
-			h.outbox.put(&s.replies, encoded)
+		if s.put(&s.replies, shard, message); len(s.full) > 0 {
+			s.send(&s.replies)
 		}
 	}
 	for _, e := range events {
@@ -126,7 +125,7 @@ func (h *Host) intercept(from topology.NodeID, events []Event) (rest []Event) {
 	})
 	clear(s.questions)
 	s.questions = s.questions[:0]
-	h.outbox.send(&s.replies)
+	s.send(&s.replies)
 	interceptions.Put(s)
 	return rest
 }

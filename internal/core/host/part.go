@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/core/cell"
 	"github.com/homestead-db/homestead/internal/core/health"
 )
 
@@ -42,7 +43,7 @@ func (h *Host) openParts() {
 		p := &h.parts[number]
 		p.host, p.number, p.round = h, number, newRound(h.cfg.Cluster, h.cfg.Self.Region)
 		p.strain = new(health.StrainGauge)
-		p.outbox.init(h.cfg, &h.format, h.founding)
+		p.outbox = h.newOutbox()
 	}
 	h.first, h.outbox, h.log.muster.width = &h.parts[0], &h.parts[0].outbox, h.parts[0].round.width
 }
@@ -140,6 +141,7 @@ func (h *Host) Move(id topology.Shard, part int) {
 	if from == to {
 		return
 	}
+	from.outbox.flush(cell.PastBeat) // or the shard's next messages would overtake
 	s.mu.Lock()
 	from.mu.Lock()
 	for _, list := range []*[]*shard{&from.mailed, &from.runnable, &from.watched, &from.proposing, &from.hedging, &from.behind} {

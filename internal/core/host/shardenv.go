@@ -16,8 +16,8 @@ import (
 )
 
 // send is for a shard that is running. Outside a run, it also causes a run.
-func (s *shard) send(m spooled, message wire.Value) {
-	s.host.outbox.write(&s.spool, m, s.id, message)
+func (s *shard) send(to address, patience cell.Patience, message wire.Value) {
+	s.part.outbox.keep(to, patience, s.id, message)
 	s.stir()
 }
 
@@ -29,15 +29,17 @@ type cellEnv struct {
 
 // Send picks the class that suits the message.
 func (e cellEnv) Send(to topology.NodeID, message wire.Value) {
-	m := spooled{address: address{to, transport.Writes}}
-	if m.series, m.large = cell.Classify(message); m.series == cell.Vital {
-		m.class = transport.Control
+	class := transport.Writes
+	if series, large := cell.Classify(message); series == cell.Vital {
+		class = transport.Control
+	} else if e.travelsAsLarge(convoy{to, series}, large) {
+		class = transport.Large
 	}
-	e.send(m, message)
+	e.send(address{to, class}, cell.PatienceOf(message), message)
 }
 
 func (e cellEnv) SendBulk(to topology.NodeID, message wire.Value) {
-	e.send(spooled{address: address{to, transport.Bulk}}, message)
+	e.send(address{to, transport.Bulk}, cell.Prompt, message)
 }
 
 func (e cellEnv) Background(work, done func()) {
@@ -124,6 +126,6 @@ func (e routerEnv) Send(to topology.NodeID, message wire.Value) {
 		e.take(Event{from: to, shard: e.id, message: message})
 		e.stir()
 	} else {
-		e.send(spooled{address: address{to, transport.Calls}}, message)
+		e.send(address{to, transport.Calls}, cell.Prompt, message)
 	}
 }

@@ -80,9 +80,10 @@ func (p *Part) advance(now time.Duration) (next time.Duration) {
 		p.wrote = false
 		p.round.charge(now)
 	}
+	patience := p.round.ends(now)
 	p.round.pass(now, now+p.grid.ahead)
 	// Frames go first: the neighbours' syncs are waiting for them. Applying waits for the node's own to begin.
-	p.outbox.flush()
+	p.outbox.flush(patience)
 	log := &p.host.log
 	next, mustering := log.syncIfDue(now)
 	if len(p.behind) > 0 && !mustering {
@@ -174,7 +175,6 @@ func (p *Part) join(s *shard, now time.Duration) {
 	s.runnable, s.report = false, s.left
 	s.mu.Unlock()
 	h, r := p.host, &s.report
-	p.outbox.post(&s.spool)
 	if s.wantsSync {
 		s.wantsSync = false
 		s.unsynced.Push(nil)
@@ -229,7 +229,7 @@ func (p *Part) catchUp(now time.Duration) {
 	p.turnEnd = now
 	p.work(true, min(max(p.host.env.Now()-now, leastApplyTime), turnTime), now)
 	p.runnable, p.spare = append(pressed, p.runnable...), p.runnable[:0]
-	p.outbox.flush()
+	p.outbox.flush(p.round.ends(now))
 }
 
 // hedge runs the shards whose commits are overdue, and returns when the next will be.

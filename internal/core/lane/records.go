@@ -24,7 +24,7 @@ type Batch struct {
 	Shipped bool
 	// Early says that it has only proposed them, and may never hold them: see finality.go.
 	Early bool
-	// Urgent says that writes are waiting for this cell to accept the batch.
+	// Urgent says that the owner awaits this cell's answer. For an early batch that is not, only callers in this region wait.
 	Urgent bool
 	// Request is the nonce of the Fetch that the batch answers, if any.
 	Request uint64

@@ -97,16 +97,21 @@ func (w *world) writeAtLeaders(span time.Duration) {
 	}
 }
 
+// agreeOnDates sets all wall clocks right, so that beats coincide.
+func (w *world) agreeOnDates() {
+	for _, p := range w.nodes() {
+		p.skew = -p.life.origin % wallError
+	}
+	w.run(15 * second)
+}
+
 // A round is an append, an early batch, and one answer to each. Heartbeats, beacons, the third member and hedges add some.
 func TestARoundIsOneSyncAndFourFramesDespiteJitter(t *testing.T) {
 	t.Parallel()
 	l := pairOfLeads()
 	l.parts = 1
 	playOn(t, l, 1, func(w *world) {
-		for _, p := range w.nodes() {
-			p.skew = -p.life.origin % wallError
-		}
-		w.run(15 * second) // for the dates to agree again
+		w.agreeOnDates()
 		w.network.jitter = 1500 * microsecond
 		w.writeAtLeaders(second / 2)
 		frames, before := 0, w.syncs()
@@ -115,6 +120,59 @@ func TestARoundIsOneSyncAndFourFramesDespiteJitter(t *testing.T) {
 		rounds := float64(len(w.nodes())) * float64(second/(4*millisecond))
 		syncs, sent := float64(w.syncs()-before)/rounds, float64(frames)/rounds
 		w.expect(syncs < 1.2 && sent < 5.5, "a round has %.2f syncs and %.2f frames", syncs, sent)
+	})
+}
+
+func TestTravellersCostABusyNodeNoRoundsAndFewFrames(t *testing.T) {
+	t.Parallel()
+	l := pairOfLeads()
+	l.regions, l.parts = 4, 1
+	playOn(t, l, 1, func(w *world) {
+		var travellers [4]string
+		for home := range topology.Region(w.regions) {
+			travellers[home] = w.homed(home, "traveller")
+			w.pin(travellers[home], home)
+		}
+		w.agreeOnDates()
+		w.writeAtLeaders(second / 2)
+		var frames uint64
+		w.network.eavesdrop = func(from, to *process, _ []byte) {
+			if from != w.gateway(from.node.Region) && to != w.gateway(to.node.Region) {
+				frames++
+			}
+		}
+		cost := func(meanwhile func()) (syncs, sent float64) {
+			syncsBefore, framesBefore := w.syncs(), frames
+			for began := w.now; w.now < began+second; meanwhile() {
+				w.writeAtLeaders(microsecond)
+			}
+			return float64(w.syncs() - syncsBefore), float64(frames - framesBefore)
+		}
+		syncs, sent := cost(func() {})
+		var writes []*request
+		moreSyncs, moreSent := cost(func() {
+			writes = append(writes, w.write(w.gateway(topology.Region(w.random.IntN(w.regions))), travellers[w.random.IntN(w.regions)]))
+		})
+		for _, r := range writes {
+			w.must(r)
+		}
+		each := float64(len(writes))
+		w.expect((moreSyncs-syncs)/each < 0.1 && (moreSent-sent)/each < 2, "%d writes took %.0f syncs to %.0f, and %.0f frames to %.0f", len(writes), syncs, moreSyncs, sent, moreSent)
+	})
+}
+
+// The write may have gone to the next region with a beacon, before anyone waited for that to answer.
+func TestALoneWriteWaitsForNoBeaconOnceItsPartnerHasDied(t *testing.T) {
+	t.Parallel()
+	play(t, func(w *world) {
+		for range 8 {
+			w.run(3*second + w.between(0, 100*millisecond))
+			heal := w.cut(w.nodesIn(usEast), outward, w.nodesIn(usWest))
+			r := w.must(w.write(w.gateway(usWest), w.homed(usWest, "user")))
+			limit := w.cluster.RTT[usWest][usEast] + w.cluster.RTT[usWest][euWest] + 60*millisecond
+			w.expect(r.End-r.Start < limit, "the write took %v", r.End-r.Start)
+			heal()
+		}
 	})
 }
 
