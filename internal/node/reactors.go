@@ -17,8 +17,9 @@ import (
 // balanceInterval is how often the reactors' loads are weighed.
 const balanceInterval = 25 * time.Millisecond
 
-// coalescingLoad is the share of one core from which a node's shards count as busy.
-const coalescingLoad = 0.25
+// While writes keep beats, clients are looked at less often: after so long for each core that the shards
+// take, but within mostPatience. A wait below leastPatience would save no wake-up.
+const patiencePerCore, leastPatience, mostPatience = 5 * time.Millisecond, 300 * time.Microsecond, time.Millisecond
 
 // fullMachine is the share of its processors' time from which a machine has no room for another thread.
 const fullMachine = 0.88
@@ -94,14 +95,22 @@ func (n *node) balance(now time.Duration) {
 	n.loop.post(host.Exclusive(func() { n.moveJobs(owners) }))
 }
 
-// coalesce trades a fraction of a millisecond for fewer wake-ups, while writes keep a lone reactor busy. Its reads wait
-// about as long for turns then. On any other node, a client that awaits each reply would be several times slower.
+// coalesce trades a fraction of a millisecond for fewer wake-ups. Reads may wait about as long for a
+// round's turns anyway. On a quieter node, a client that awaits each reply would be several times slower.
 func (n *node) coalesce(shardLoads []float64) {
-	var load float64
-	for _, l := range shardLoads {
-		load += l
+	var patience time.Duration
+	for _, load := range shardLoads {
+		patience += time.Duration(load * float64(patiencePerCore))
 	}
-	n.loop.Coalesce((load >= coalescingLoad && n.reactors.inUse.Load() == 1 || shuffled) && n.host.KeepsBeats())
+	if shuffled {
+		patience = max(patience, leastPatience)
+	}
+	if patience < leastPatience || !n.host.KeepsBeats() {
+		patience = 0
+	}
+	for _, reactor := range n.reactors.all {
+		reactor.Coalesce(min(patience, mostPatience))
+	}
 }
 
 // measureLoads returns the share of a reactor's time that each job has taken since the last call.

@@ -9,7 +9,7 @@ import (
 )
 
 // readBufferBytes are read from a socket at a time.
-const readBufferBytes = 64 << 10
+const readBufferBytes = directBytes
 
 // OnMainLoop reports whether a sender's frames of a class are received on Options.Loop.
 // The rest have other loops: large frames take long to decrypt, and gateways' reads are

@@ -76,8 +76,15 @@ func (c *connection) depart(f *outgoing) (ok bool) {
 }
 
 func (c *connection) writeDirectly(f *outgoing) {
-	c.write(c.writeHead(f))
-	if c.socket.Flush() > 0 || !c.writer.endTurn() {
+	var unsent int
+	if w := &c.writer; c.isSecure() {
+		c.write(c.writeHead(f))
+		unsent = c.socket.Flush()
+	} else {
+		w.scratch = f.append(w.scratch[:0])
+		unsent = c.socket.SendBoth(w.scratch, f.frame)
+	}
+	if unsent > 0 || !c.writer.endTurn() {
 		c.passTurn()
 	}
 }

@@ -89,11 +89,12 @@ func TestNoWakeUpIsLost(t *testing.T) {
 	expectEveryWakeUp(t, run(t, must(NewDedicated())))
 }
 
-// Each byte causes a pause, and is answered at once, so the task and the next byte mostly come during one.
-func TestWhatArrivesWhileALoopPausesIsServed(t *testing.T) {
+// Each byte is answered at once, so the task and the next byte mostly come while the loop is deaf to the socket.
+func TestWhatArrivesWhileALoopCoalescesIsServed(t *testing.T) {
 	l, served := run(t, must(NewDedicated())), make(chan struct{}, 1)
-	l.Coalesce(true)
+	l.Coalesce(time.Millisecond)
 	client, s := connect(t)
+	s.Patient = true
 	onLoop(t, l, func() {
 		err := s.Attach(l, func() {
 			for n := 1; n > 0; {
@@ -110,6 +111,37 @@ func TestWhatArrivesWhileALoopPausesIsServed(t *testing.T) {
 		must(client.Write([]byte{0}))
 		await(t, served)
 		onLoop(t, l, func() {})
+	}
+}
+
+func TestALoopPutsOffOnlyItsPatientSockets(t *testing.T) {
+	if forgetsReadable {
+		t.Skip("this poller puts off none")
+	}
+	l, served := run(t, must(NewDedicated())), make(chan bool, 8)
+	clients := map[bool]net.Conn{}
+	for _, patient := range []bool{false, true} {
+		client, s := connect(t)
+		clients[patient], s.Patient = client, patient
+		must(0, s.Attach(l, func() {
+			if n, _ := s.Read(make([]byte, 8)); n > 0 {
+				served <- patient
+			}
+		}))
+	}
+	for _, wanted := range []bool{true, false, false} {
+		must(clients[true].Write([]byte{0}))
+		if !wanted {
+			must(clients[false].Write([]byte{0}))
+		}
+		if patient := await(t, served); patient != wanted {
+			t.Fatalf("a socket was served whose patience is %v", patient)
+		}
+		onLoop(t, l, func() { l.Coalesce(time.Hour); l.deafUntil = Now() + time.Hour })
+	}
+	l.Coalesce(0)
+	if l.Wake(); !await(t, served) {
+		t.Error("the patient socket was never served")
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"math"
 	"os"
 	"runtime"
+	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -48,8 +49,7 @@ func (p *poller) run(work func() (stop bool)) {
 	}
 }
 
-func (p *poller) pause(d time.Duration) { time.Sleep(d) }
-func (p *poller) yield()                { runtime.Gosched() }
+func (p *poller) yield() { runtime.Gosched() }
 
 func (p *poller) add(*Watch) error    { return nil }
 func (p *poller) remove(*Watch)       {}
@@ -73,7 +73,8 @@ func (p *poller) list(watches map[int32]*Watch) {
 	}
 }
 
-func (p *poller) collect(watches map[int32]*Watch) {
+// collect takes no socket for patient.
+func (p *poller) collect(watches map[int32]*Watch, _ bool) (patientReady bool) {
 	p.list(watches)
 	_, _ = unix.Poll(p.fds, 0) // what an interruption hides, the next sleep finds
 	for i, w := range p.watches {
@@ -81,16 +82,22 @@ func (p *poller) collect(watches map[int32]*Watch) {
 			w.notify(events&unix.POLLIN != 0, events&(unix.POLLHUP|unix.POLLERR) != 0)
 		}
 	}
+	return false
 }
 
-func (p *poller) setAlarm(at time.Duration, watches map[int32]*Watch) {
+func (p *poller) setAlarm(at time.Duration, _ bool, watches map[int32]*Watch) {
 	p.list(watches)
 	p.timeout = int(min(max(at-Now(), 0)/time.Millisecond+1, math.MaxInt32))
 }
 
 func receive(fd int, b []byte) (int, error) { return transfer(unix.Read, fd, b) }
 
-func send(fd int, b []byte) (int, error) { return transfer(unix.Write, fd, b) }
+func send(fd int, head, b []byte) (int, error) {
+	if len(head) > 0 {
+		b = slices.Concat(head, b)
+	}
+	return transfer(unix.Write, fd, b)
+}
 
 func transfer(call func(int, []byte) (int, error), fd int, b []byte) (int, error) {
 	for {
