@@ -16,7 +16,7 @@
 | Give go-redis the rules of Node.js clients | [Tried earlier](../bugs/clients/go-redis-async-writes-are-reordered.md). It cures the order, and brings their waits and refusals to every program. |
 | No `MOVED` for anybody | Tried earlier. ioredis then had 2 of 24,239 writes out of order at restarts, against 0 of 15,059. |
 | `MOVED` for a lone read only | Not built. No read is known to be lone: `GET k` may be all that has arrived of `GET k`, `DEL k`. The `DEL` is passed on, and the `GET` is sent again and finds nothing. To redirect the `DEL` too is the old design. To hold it until the `GET` has run, by the ledger, stalls a pipeline for 1 s and then refuses the read. It would also stall rueidis's shared connection whenever another caller's request for that slot got to the new node first. |
-| go-redis's `SMIGRATED` push | Not built. By its source, release 9.24 then fetches the map and sends nothing again, so this looks safe. It needs RESP3 and `CLIENT MAINT_NOTIFICATIONS`, which also turns on the library's handling of other notices, and rueidis has nothing like it. It is the next thing to try. |
+| go-redis's `SMIGRATED` push | [Tried later](../bugs/clients/go-clients-keep-an-old-map.md). On its defaults, the cluster client ignores it. rueidis has nothing like it. |
 | No `MOVED` for these clients, even from a drained node | Built. `TestClientsOutliveAllTheirNodes` passed, as its nodes stop in two steps. But `clients/drain_strands_phpredis.py` failed: "Can't communicate with any node in the cluster". |
 | The same, but a drained node sends them away | **Chosen.** |
 

@@ -25,4 +25,4 @@ Pushes count toward their limit wherever they wait. A connection that has had an
 
 Twelve of `closing`'s rules were each taken out or loosened, and the test caught eight. It misses the close before new input, the limit on putting off, sending withheld bytes while calls run, and putting a repeated request off again. The test has its own small model of the connection, which could drift from the real one.
 
-My first model of redis-py had its pipelines halt for up to 1.45 s. In about one seed of 200, its connections were then never all between pipelines at once, and the stop ran for its whole two minutes. A real node then drops what is left. That has not been tried on real nodes. Those halts now have a test of their own, which requires only that nothing is closed meanwhile.
+My first model of redis-py had its pipelines halt for up to 1.45 s. In about one seed of 200, its connections were then never all between pipelines at once, and the stop ran for its whole two minutes. A real node then drops what is left. That has not been tried on real nodes. Those halts now have a test of their own, which later [showed a bug](../bugs/clients/halting-pipelines-outlast-a-stop.md).

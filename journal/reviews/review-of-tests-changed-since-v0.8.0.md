@@ -14,7 +14,7 @@ Each change was read by a model that had not written it, and compared with what 
 | A flipped bit in a folder's identity | Slightly looser. The one flip that spells a later format is refused and no longer mended. |
 | Saved clusters up to format 5 | Their tokens must now be refused, where they had to pass. Their data is checked as before. |
 | ioredis's prefix | Stricter. It covers sends, and has no expected failure. |
-| `TestClusterClientsGoStraightToLeaders` | **Weaker.** go-redis and rueidis poll the slot map in it. On their defaults they now take a hop, which the known issues list. |
+| `TestClusterClientsGoStraightToLeaders` | **Weaker.** go-redis and rueidis poll the slot map in it. On their defaults they now take a hop, which the known issues list. `TestGoClientsOnTheirDefaultsFindAMovedLead` has since been added, as an expected failure. |
 
 ## Three older scripts that seemed to ask for less
 
@@ -48,7 +48,7 @@ Every test from which a line was taken was compared with its former self. Those 
 | `TestAChildThatIsStartedTwiceKeepsItsSecondHistory` | **Weaker.** It plays one seed, where it played three. On a seed without a date the shard stops, which is safe, but no test now asserts that. It takes the loss of every folder and note amid a split, and the old ones' return. All three seeds have since been restored, the undated one as an expected failure. |
 | The tests of a connection's input | Moved to `inbound`, and as strict. One has its own copy of the second that a request may wait, and so would not follow a change of that. |
 | `TestADeadNodesLeadsSpreadOverItsRegion` | Unchanged, but **it sees less.** An heir that gives way before it serves is not counted as a handover. If it were, there would be four or five, against a limit of three. The limit of 700 ms without a write still covers what users notice. |
-| `TestAStopHarmsNoStockClient` | New, and **eased after it failed.** Its redis-py halts for 200 ms, where it first did for 1.45 s. With such halts a stop can use up its two minutes, and `TestAStopWaitsForRedisPyHoweverItHalts` does not ask that it ends. |
+| `TestAStopHarmsNoStockClient` | New, and **eased after it failed.** Its redis-py halts for 200 ms, where it first did for 1.45 s. With such halts a stop can use up its two minutes, and `TestAStopWaitsForRedisPyHoweverItHalts` does not ask that it ends. That hid [a bug](../bugs/clients/halting-pipelines-outlast-a-stop.md). It now asks all that the first form did, and its limit of 100 s is an expected failure. |
 
 ## Failures on a very crowded host
 

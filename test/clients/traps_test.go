@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/redis/go-redis/v9"
 
@@ -36,9 +35,7 @@ func TestAGuardTestsTheKeyThatIoredisPrefixes(t *testing.T) {
 func TestGoRedisLeavesADeadNodeIfItSendsOnlyTransactions(t *testing.T) {
 	cluster, ctx := devtest.Start(t, dev.Options{}), t.Context()
 	nodes := cluster.Manifest().NodesIn(cluster.Manifest().Regions[0])
-	// By default it reloads its map after a minute, which a slow machine might take.
-	client := redis.NewClusterClient(&redis.ClusterOptions{Addrs: []string{nodes[0].Addr}, ClusterStateReloadInterval: time.Hour})
-	t.Cleanup(func() { _ = client.Close() })
+	client := defaultGoRedis(t, nodes[0].Addr)
 	used, err := client.MasterForKey(ctx, "key")
 	must(t, err)
 	victim := slices.IndexFunc(nodes, func(n dev.ManifestNode) bool { return n.ClusterAddr == used.Options().Addr })

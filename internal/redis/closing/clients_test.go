@@ -7,11 +7,11 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/homestead-db/homestead/internal/lab/knownbug"
 )
 
 const longestHalt = HaltTime - 2*PollInterval
-
-var errEndless = errors.New("the stop never ended")
 
 // A caller uses one connection as a library does.
 type caller struct {
@@ -137,7 +137,7 @@ func stopAmid(n *node, callers []*caller) (time.Duration, error) {
 			return n.now - stopAt, nil
 		}
 	}
-	return 0, errEndless
+	return 0, errors.New("the stop never ended")
 }
 
 func TestAStopHarmsNoStockClient(t *testing.T) {
@@ -171,18 +171,27 @@ func TestAStopHarmsNoStockClient(t *testing.T) {
 	}
 }
 
-// Pipelines that each outlast a round may never all be held at once. The stop then waits, rather than closing one.
+// Pipelines that each outlast a round may seldom all be held at once. The stop must still end in time, and close none of them.
 func TestAStopWaitsForRedisPyHoweverItHalts(t *testing.T) {
-	for seed := range uint64(200) {
+	var late []uint64
+	for seed := range uint64(2000) {
 		n := &node{random: rand.New(rand.NewPCG(seed, 0))}
 		callers := make([]*caller, 1+n.random.IntN(8))
 		for i := range callers {
 			callers[i] = &caller{conn: n.dial("redis-py", true), name: "redis-py", longest: 20, halt: longestHalt, pause: 300 * time.Millisecond, keys: i << 32}
 		}
-		if _, err := stopAmid(n, callers); errors.Is(err, errEndless) {
-			t.Logf("seed %d: %v, with %d callers", seed, err, len(callers))
-		} else if err != nil {
+		took, err := stopAmid(n, callers)
+		if err != nil {
 			t.Fatalf("seed %d: %v", seed, err)
+		} else if took >= ServingTime {
+			late = append(late, seed)
 		}
 	}
+	t.Run("and refuses nothing", func(t *testing.T) {
+		knownbug.Expect(t, "halting-pipelines-outlast-a-stop", func(t testing.TB) {
+			if len(late) > 0 {
+				t.Errorf("the stops of seeds %v took %v or more", late, ServingTime)
+			}
+		})
+	})
 }

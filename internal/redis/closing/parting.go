@@ -57,6 +57,8 @@ type Parting struct {
 	// Held says that it is between two pipelines, and that its next write is to wait: see together.go.
 	Held   bool
 	heldAt time.Duration
+	// staysHeld says that the stop has lasted too long to release it.
+	staysHeld bool
 	// delivered is how much the client had taken at movedAt.
 	delivered int64
 	movedAt   time.Duration

@@ -15,7 +15,8 @@ import (
 // all their connections open until none of those has anything under way. It then closes them together.
 //
 // Meanwhile a connection that is between two pipelines is held: its next write waits. If the rest have not got that far
-// by the end of a round, the write runs after all, and its connection is held again after it.
+// by the end of a round, the write runs after all, and its connection is held again after it. Once ServingTime is over,
+// it is refused instead and the connection stays held, so that all of them are before the stop's time is up.
 //
 // Standalone loaders may never all get that far at once. So if maps name only cluster ports, the client port's
 // connections are left to part one by one after a while.
@@ -75,9 +76,12 @@ func (p *Parting) PollApart(c Client, now time.Duration) Steps {
 
 // PollHolding is Poll, but holds the connection in place of closing it. It reports whether that need not be waited for.
 func (p *Parting) PollHolding(stop *Stop, s Sight, began, now time.Duration) (_ Steps, ready bool) {
+	p.staysHeld = now-began >= ServingTime
 	switch stage := p.Observe(s, began, now).Stage(); {
 	case p.Held && p.loads(stop, s.Client, now):
 		return p.pollLoader(s, now)
+	case p.Held && p.staysHeld:
+		return SendWithheld, true
 	case p.Held || stage == CutOff:
 		return 0, true
 	case stage == Closing && !s.InTransaction:
@@ -94,7 +98,13 @@ func (p *Parting) Hold(now time.Duration) Steps {
 	return SendWithheld
 }
 
-func (p *Parting) release() { p.Held, p.Stage = false, Withholding }
+func (p *Parting) release() {
+	if p.staysHeld {
+		p.Stage = Refusing
+	} else {
+		p.Held, p.Stage = false, Withholding
+	}
+}
 
 // Detains reports whether a held connection's request must wait, for the close, the end of the round or a release.
 // It is told whether that came by itself. EndWait must then follow.
@@ -110,7 +120,7 @@ func (p *Parting) Detains(stop *Stop, c Client, args [][]byte, alone bool, now t
 	return p.repeats || spec == nil || spec.Flags&command.ReadOnly == 0
 }
 
-// EndWait is told whether the connection has been closed. Otherwise the request runs.
+// EndWait is told whether the connection has been closed. Otherwise the request goes on.
 func (p *Parting) EndWait(closed bool) {
 	if p.repeats = false; !closed {
 		p.release()
