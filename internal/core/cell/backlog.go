@@ -3,6 +3,7 @@ package cell
 import (
 	"time"
 
+	"github.com/homestead-db/homestead/internal/core/lane"
 	"github.com/homestead-db/homestead/internal/core/sequencer"
 )
 
@@ -22,11 +23,14 @@ type backlog struct {
 
 func (c *Cell) backlogBytes() int64 { return min(c.limits.DirtyBytes/4, backlogBytes) }
 
-func (c *Cell) applyPayload(p *sequencer.Payload) error {
-	if c.leader != nil || !p.Counted {
-		return p.Apply(c.store())
+func (c *Cell) applyPayload(id lane.ID, p *sequencer.Payload) error {
+	switch {
+	case p.Counted && c.leader == nil:
+		return c.store().Defer(p.Effects, p.Keys, 2*c.backlogBytes())
+	case p.Counted && c.leader.sequencers[id] == nil:
+		return c.store().ApplyForeign(p.Effects, p.Keys)
 	}
-	return c.store().Defer(p.Effects, p.Keys, 2*c.backlogBytes())
+	return p.Apply(c.store())
 }
 
 // tickBacklog is told whether a checkpoint is due, and reports whether it may begin. What is left is applied on the

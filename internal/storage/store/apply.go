@@ -21,14 +21,15 @@ const (
 // malformed, or meant for another shard, nothing changes.
 func (sh *Bank) Apply(effects []byte) error {
 	sh.keys.Lose()
-	return sh.apply(effects)
+	return sh.apply(effects, false)
 }
 
-func (sh *Bank) apply(effects []byte) error {
+func (sh *Bank) apply(effects []byte, foreign bool) error {
 	if err := sh.admit(effects); err != nil {
 		return err
 	}
 	sh.DrainBacklog()
+	sh.applier.foreign = foreign
 	sh.applier.run(effects)
 	return nil
 }
@@ -66,6 +67,7 @@ type applier struct {
 	upcoming []upcomingWrite
 	held     *slot   // whose transaction is under way
 	written  []*slot // whose active memtables it has begun
+	foreign  bool    // see ApplyForeign
 }
 
 type upcomingWrite struct {
@@ -206,7 +208,9 @@ func (a *applier) write(w *upcomingWrite) {
 	} else if s.gaps.tree != nil {
 		s.gaps.split(r)
 	}
-	s.write(at, space, r)
+	if ref := s.write(at, space, r); a.foreign {
+		ref.SetTag(ref.Tag() | foreignTag)
+	}
 }
 
 func (a *applier) end() {

@@ -10,7 +10,16 @@ func (sh *Bank) Keys() *keycount.Counter { return &sh.keys }
 
 // ApplyCounted is Apply for effects that are known to change the number of keys by so much.
 func (sh *Bank) ApplyCounted(effects []byte, change keycount.Count) error {
-	err := sh.apply(effects)
+	return sh.applyCounted(effects, change, false)
+}
+
+// ApplyForeign is ApplyCounted for the writes of users whom another region serves. Once saved, their history leaves memory.
+func (sh *Bank) ApplyForeign(effects []byte, change keycount.Count) error {
+	return sh.applyCounted(effects, change, true)
+}
+
+func (sh *Bank) applyCounted(effects []byte, change keycount.Count, foreign bool) error {
+	err := sh.apply(effects, foreign)
 	if err == nil {
 		sh.countKeys(change)
 	}

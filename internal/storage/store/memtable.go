@@ -26,22 +26,27 @@ type memtable struct {
 
 const spaceShift = 56
 
-// A dirty record's tag gives its place in its memtable, and tells the active one from the frozen.
+// A dirty record's tag gives its place in its memtable, and by its lowest bit tells the active one from the frozen.
 // A record that has been superseded has the clean tag too, but is not in the table.
-const cleanTag = 0
+const (
+	cleanTag = 0
+	// foreignTag is added for a write that is unlikely to be read here: see ApplyForeign.
+	foreignTag   = 1 << 1
+	tagPlaceBits = 2
+)
 
-func (s *slot) tagFor(place int) uint32 { return uint32(place+1)<<1 | s.memtables&1 }
+func (s *slot) tagFor(place int) uint32 { return uint32(place+1)<<tagPlaceBits | s.memtables&1 }
 
 // placeInActive returns -1 for a record of the table that the active memtable does not have.
 func (s *slot) placeInActive(ref table.Ref) int {
 	if tag := ref.Tag(); tag&1 == s.memtables&1 {
-		return int(tag>>1) - 1
+		return int(tag>>tagPlaceBits) - 1
 	}
 	return -1
 }
 
 // write makes a record its name's newest, and dirty.
-func (s *slot) write(at table.Place, space Space, r record) {
+func (s *slot) write(at table.Place, space Space, r record) table.Ref {
 	m, place := &s.active, len(s.active.entries)
 	if old := at.Ref; old != 0 && old.Tag() == cleanTag {
 		s.countClean(space, old, -1)
@@ -61,6 +66,7 @@ func (s *slot) write(at table.Place, space Space, r record) {
 	} else {
 		s.list(place, space, ref)
 	}
+	return ref
 }
 
 // replaceable reports that no clone or tree has an entry. Nor is it a deletion from History, of which a
