@@ -8,8 +8,8 @@ import (
 )
 
 // backlogBytes of a follower's writes are applied together, off the loop. It never has much over twice
-// as much, which takes some 20 ms to apply when it comes to lead.
-const backlogBytes = 8 << 20
+// as much, which takes at most some 40 ms to apply when it comes to lead.
+const backlogBytes = 32 << 20
 
 // briefBytes take the loop about 0.1 ms, which is not worth waking a worker for.
 const briefBytes = 128 << 10

@@ -25,7 +25,7 @@ var (
 	savingUsers   = flag.Int("saving-users", 50_000, "that it has")
 	savingMiB     = flag.Int64("saving-memory", 1024, "MiB that it may use")
 	replicas      = flag.Int("replicas", 6, "that take turns in it")
-	backlogKiB    = flag.Int64("backlog", 8<<10, "KiB that a follower applies together, or 0 for each entry")
+	backlogKiB    = flag.Int64("backlog", 32<<10, "KiB that a follower applies together, or 0 for each entry")
 )
 
 // BenchmarkSaving has replicas of one of six shards take a workload's writes, which are made beforehand. They take

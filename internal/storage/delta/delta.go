@@ -119,22 +119,30 @@ func (d Delta) pieceAt(at int) (p piece, next int) {
 
 // Apply appends the result to buf.
 func (d Delta) Apply(buf, old []byte) ([]byte, error) {
-	start := len(buf)
-	for p := range d.pieces {
-		switch {
+	if whole, ok := d.Splice(buf, old); ok && d.Gives(whole[len(buf):]) {
+		return whole, nil
+	}
+	return nil, ErrMismatch
+}
+
+// Splice is Apply without the check, for deltas in a row. If the last one Gives what comes of them all, that is right.
+func (d Delta) Splice(buf, old []byte) (_ []byte, ok bool) {
+	for _, at := numberAt(d, HashBytes); at < len(d); {
+		var p piece
+		switch p, at = d.pieceAt(at); {
 		case !p.copied:
 			buf = append(buf, d[p.from:p.from+p.size]...)
 		case p.from+p.size > len(old):
-			return nil, ErrMismatch
+			return buf, false
 		default:
 			buf = append(buf, old[p.from:p.from+p.size]...)
 		}
 	}
-	if hashOf(buf[start:]) != d.hash() {
-		return nil, ErrMismatch
-	}
-	return buf, nil
+	return buf, true
 }
+
+// Gives reports whether a value is the delta's result.
+func (d Delta) Gives(value []byte) bool { return hashOf(value) == d.hash() }
 
 // Resolve returns the result of some deltas in a row. The value may have had any number of the first.
 func Resolve(value []byte, deltas ...Delta) (_ []byte, err error) {

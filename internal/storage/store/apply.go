@@ -1,6 +1,8 @@
 package store
 
 import (
+	"bytes"
+
 	"github.com/homestead-db/homestead/internal/storage/delta"
 	"github.com/homestead-db/homestead/internal/storage/table"
 	"github.com/homestead-db/homestead/internal/sys/prefetch"
@@ -65,9 +67,11 @@ type applier struct {
 	account  account
 	batch    prefetch.Batch
 	upcoming []upcomingWrite
-	held     *slot   // whose transaction is under way
-	written  []*slot // whose active memtables it has begun
-	foreign  bool    // see ApplyForeign
+	patches  []delta.Delta // of those
+	values   [2][]byte     // scratch, for patches in a row
+	held     *slot         // whose transaction is under way
+	written  []*slot       // whose active memtables it has begun
+	foreign  bool          // see ApplyForeign
 }
 
 type upcomingWrite struct {
@@ -76,7 +80,33 @@ type upcomingWrite struct {
 	value  int // its offset in the record
 	slot   *slot
 	old    table.Ref // a guess
-	last   bool      // of its transaction
+	// filed is set instead of the record and the name's key, for one of a filed space that is in the heap already.
+	filed      table.Ref
+	filedBytes int32
+	patches    int32 // of the applier's, that follow the record
+	last       bool  // of its transaction
+}
+
+// set gives the write its record, but for the hash of its name.
+func (w *upcomingWrite) set(r record) {
+	name, value, _ := r.layout()
+	w.record, w.value, w.name.Key = r, value, r[name+1:value]
+}
+
+// join adds a record of the same space to the last upcoming write, if that is of the same key.
+func (a *applier) join(w *upcomingWrite, r record) bool {
+	name, value, _ := r.layout()
+	switch {
+	case r.operation() == opDrop || w.record.operation() == opDrop || !bytes.Equal(r[name+1:value], w.name.Key):
+		return false
+	case r.operation() == opPatch:
+		a.patches = append(a.patches, delta.Delta(r[value:]))
+		w.patches++
+	default:
+		a.patches = a.patches[:len(a.patches)-int(w.patches)]
+		w.record, w.value, w.patches = r, value, 0
+	}
+	return true
 }
 
 // appliedBytes returns about the size of what a record leaves in memory, if the old value is there. It takes the value's offset.
@@ -94,7 +124,13 @@ func (a *applier) run(effects []byte) {
 		for len(body) > 0 {
 			r := firstRecord(body)
 			body = body[len(r):]
-			if a.notePurge(r); a.add(s, r, len(body) == 0) == aheadRecords {
+			w := a.add(s)
+			w.set(r)
+			space := Space(r[w.value-len(w.name.Key)-1])
+			if w.name.Hash, w.last = a.store.budget.name(space, w.name.Key).Hash, len(body) == 0; space == Members {
+				a.notePurge(r)
+			}
+			if len(a.upcoming) == aheadRecords {
 				a.flush()
 			}
 		}
@@ -105,17 +141,13 @@ func (a *applier) run(effects []byte) {
 	a.finish()
 }
 
-// add takes the next write, and returns how many await a flush.
-func (a *applier) add(s *slot, r record, last bool) int {
+// add returns the next write, for the caller to fill in.
+func (a *applier) add(s *slot) *upcomingWrite {
 	if n := len(a.upcoming); n == 0 || a.upcoming[n-1].slot != s {
 		prefetch.Value(&a.batch, s.front())
 	}
-	name, value, _ := r.layout()
-	a.upcoming = append(a.upcoming, upcomingWrite{})
-	w := &a.upcoming[len(a.upcoming)-1]
-	w.name = a.store.budget.name(Space(r[name]), r[name+1:value])
-	w.record, w.value, w.slot, w.last = r, value, s, last
-	return len(a.upcoming)
+	a.upcoming = append(a.upcoming, upcomingWrite{slot: s})
+	return &a.upcoming[len(a.upcoming)-1]
 }
 
 // finish applies what is left, and counts the memory that all has taken.
@@ -150,8 +182,10 @@ func (a *applier) flush() {
 	batch.Load()
 	for i := range upcoming {
 		w := &upcoming[i]
-		w.slot.Read(&reader)
-		reader.ExpectPlace(batch, w.name.Hash)
+		if w.filed == 0 {
+			w.slot.Read(&reader)
+			reader.ExpectPlace(batch, w.name.Hash)
+		}
 		if tail := w.slot.tail.Load(); w.last && tail != nil {
 			prefetch.Value(batch, tail)
 		}
@@ -159,6 +193,9 @@ func (a *applier) flush() {
 	batch.Load()
 	for i := range upcoming {
 		w := &upcoming[i]
+		if w.filed != 0 {
+			continue
+		}
 		w.slot.Read(&reader)
 		if w.old = reader.Guess(w.name.Hash); w.old != 0 {
 			w.old.Expect(batch, 1)
@@ -166,6 +203,7 @@ func (a *applier) flush() {
 			a.account.blocks.Expect(a.store.budget.heap, batch, len(w.record), prefetch.LineBytes)
 		}
 	}
+	patches := a.patches
 	for i, loaded := 0, 0; i < len(upcoming); i++ {
 		for ; loaded < min(i+recordsAhead, len(upcoming)); loaded++ {
 			if old := upcoming[loaded].old; old != 0 {
@@ -177,12 +215,20 @@ func (a *applier) flush() {
 		if a.held == nil {
 			a.begin(w.slot)
 		}
-		if a.write(w); w.last {
+		if w.filed != 0 {
+			w.slot.file(Space(w.name.Space()), w.filed, int(w.filedBytes))
+		} else if w.patches > 0 {
+			a.writePatched(w, patches[:w.patches])
+		} else {
+			a.write(w)
+		}
+		if patches = patches[w.patches:]; w.last {
 			a.end()
 		}
 	}
 	clear(a.upcoming)
-	a.upcoming = a.upcoming[:0]
+	clear(a.patches)
+	a.upcoming, a.patches = a.upcoming[:0], a.patches[:0]
 }
 
 func (a *applier) begin(s *slot) {
@@ -201,7 +247,7 @@ func (a *applier) write(w *upcomingWrite) {
 		s.list(len(s.active.entries), Members, s.active.heap.Store(&a.account.blocks, r))
 		return
 	}
-	at, old := s.Seek(w.name)
+	at, old := s.seekName(w.name)
 	if r.operation() == opPatch {
 		a.account.record = s.appendPatched(a.account.record[:0], at.Ref, old, w.name, delta.Delta(r[w.value:]))
 		r = a.account.record
@@ -210,6 +256,38 @@ func (a *applier) write(w *upcomingWrite) {
 	}
 	if ref := s.write(at, space, r); a.foreign {
 		ref.SetTag(ref.Tag() | foreignTag)
+	}
+}
+
+// writePatched writes only what comes of a record and some patches after it, provided that they fit.
+func (a *applier) writePatched(w *upcomingWrite, patches []delta.Delta) {
+	s, space, last := w.slot, Space(w.name.Space()), patches[len(patches)-1]
+	at, old := s.seekName(w.name)
+	value, ok := w.record.stored()
+	if w.record.operation() == opPatch {
+		if value, ok = old.stored(); ok {
+			a.values[1], ok = delta.Delta(w.record[w.value:]).Splice(a.values[1][:0], value)
+			value = a.values[1]
+		}
+	}
+	for i := 0; i < len(patches)-1 && ok; i++ {
+		a.values[i%2], ok = patches[i].Splice(a.values[i%2][:0], value)
+		value = a.values[i%2]
+	}
+	if ok {
+		if whole, err := last.Apply(appendHead(a.account.record[:0], opPut, space, w.name.Key, last.Size()), value); err == nil {
+			if a.account.record = whole; s.gaps.tree != nil {
+				s.gaps.split(whole)
+			}
+			s.write(at, space, whole)
+			return
+		}
+	}
+	a.write(w)
+	for _, d := range patches {
+		at, old = s.seekName(w.name)
+		a.account.record = s.appendPatched(a.account.record[:0], at.Ref, old, w.name, d)
+		s.write(at, space, a.account.record)
 	}
 }
 

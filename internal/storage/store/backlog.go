@@ -1,6 +1,8 @@
 package store
 
 import (
+	"math/bits"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -11,7 +13,8 @@ import (
 )
 
 // A backlog is the writes of a bank that nobody is reading. The loop only appends them. Another goroutine applies
-// thousands at a time, in the order of their slots, which waits far less for memory and leaves the loop free.
+// tens of thousands at a time, in the order of their slots and names. That waits far less for memory, changes the
+// table once for all of a name's writes, and leaves the loop free.
 //
 // No caller can tell: whatever reads, freezes or erases the bank first drains the backlog. Headers never wait in it, so
 // that the order of entries can be checked without that.
@@ -27,12 +30,12 @@ type backlog struct {
 	applying sync.Mutex // guards the rest, and is held for one step at a time
 	sealed   writeBatch
 	batches  atomic.Uint64 // that have been applied
-	done     int           // of those
+	done     int           // of its writes
 	applier  *applier
 	scratch  []queuedWrite
 }
 
-// A writeBatch has copies of some records.
+// A writeBatch has copies of some records. Those of filed spaces are in the tables' heap, where they will stay.
 type writeBatch struct {
 	writes      []queuedWrite
 	chunks      [][]byte
@@ -42,21 +45,29 @@ type writeBatch struct {
 }
 
 type queuedWrite struct {
-	chunk, offset uint32
-	slot          topology.Slot
-	size          uint16 // to load ahead
+	hash  uint64 // its name's
+	at    uint64 // a table.Ref, or else a chunk above an offset
+	order uint32 // its slot, counted from the bank's first, above some bits of the hash
+	bytes uint32 // that it takes there
 }
+
+func (w *queuedWrite) space() Space { return Space(table.Name{Hash: w.hash}.Space()) }
 
 const (
 	backlogChunkBytes = 256 << 10
 	// queuedAheadBytes of a record are loaded ahead. The rest of a longer one is only copied, which the processor foresees.
 	queuedAheadBytes = 320
+	// A write counts as leastQueuedBytes or more, so that the backlog's bytes also bound the time that it takes.
+	leastQueuedBytes = 256
+
+	digitBits = 11
+	orderBits = 2 * digitBits
 )
 
 var backlogChunks = sync.Pool{New: func() any { return new([backlogChunkBytes]byte) }}
 
-// add takes the offset of the record's value.
-func (b *writeBatch) add(slot topology.Slot, r record, value int) {
+// keep copies a record to a chunk, and returns where it is.
+func (b *writeBatch) keep(r record) (at uint64) {
 	chunk := len(b.chunks)
 	switch {
 	case len(r) > backlogChunkBytes/8:
@@ -66,27 +77,36 @@ func (b *writeBatch) add(slot topology.Slot, r record, value int) {
 	default:
 		b.chunks, b.filling = append(b.chunks, backlogChunks.Get().(*[backlogChunkBytes]byte)[:0]), chunk
 	}
-	b.writes = append(b.writes, queuedWrite{uint32(chunk), uint32(len(b.chunks[chunk])), slot, uint16(min(len(r), queuedAheadBytes))})
+	at = uint64(chunk)<<32 | uint64(len(b.chunks[chunk]))
 	b.chunks[chunk] = append(b.chunks[chunk], r...)
-	b.recordBytes += int64(len(r))
-	b.boundBytes += int64(max(len(r), r.appliedBytes(value)))
+	return at
 }
 
-// sort keeps the order of each slot's writes. It returns the scratch memory for next time.
+// record is for one that is in a chunk.
+func (b *writeBatch) record(w *queuedWrite) record {
+	return b.chunks[w.at>>32][uint32(w.at):][:w.bytes:w.bytes]
+}
+
+// hashBits returns how many of those in a write's order its slot leaves over.
+func (sh *Bank) hashBits() int { return orderBits - bits.Len(uint(sh.bounds.End-sh.bounds.First-1)) }
+
+// sort keeps the order of each name's writes. It returns the scratch memory for next time.
 func (b *writeBatch) sort(scratch []queuedWrite) []queuedWrite {
-	const digitBits, digits = 7, 1 << 7
-	const _ = uint(digits*digits - topology.Slots)
-	scratch = append(scratch[:0], b.writes...)
-	for shift := 0; shift < 2*digitBits; shift += digitBits {
-		var next [digits + 1]int
-		for _, w := range b.writes {
-			next[w.slot>>shift%digits+1]++
-		}
+	const digits = 1 << digitBits
+	var next [2][digits + 1]uint32
+	for i := range b.writes {
+		order := b.writes[i].order
+		next[0][order%digits+1]++
+		next[1][order/digits%digits+1]++
+	}
+	scratch = slices.Grow(scratch[:0], len(b.writes))[:len(b.writes)]
+	for pass := range next {
+		next := &next[pass]
 		for digit := range digits {
 			next[digit+1] += next[digit]
 		}
 		for _, w := range b.writes {
-			at := &next[w.slot>>shift%digits]
+			at := &next[w.order>>(pass*digitBits)%digits]
 			scratch[*at] = w
 			*at++
 		}
@@ -121,31 +141,44 @@ func (sh *Bank) Defer(effects []byte, change keycount.Count, mostBytes int64) er
 
 // enqueue returns how many writes it has added. Nobody can apply those before it has applied the headers.
 func (sh *Bank) enqueue(effects []byte) (writes int) {
-	b := &sh.backlog
+	b, budget, hashBits := &sh.backlog, &sh.store.budget, sh.hashBits()
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	before := b.open
+	open, before := &b.open, len(b.open.writes)
+	var recordBytes, boundBytes int
 	b.headers = b.headers[:0]
 	for number, body, rest, ok := cutTransaction(effects); ok; number, body, rest, ok = cutTransaction(rest) {
-		b.headers = appendTransaction(b.headers, number, func(headers []byte) []byte {
-			for len(body) > 0 {
-				name, value, end := table.Layout(body)
-				if r := record(body[:end]); Space(r[name]) == Headers {
-					headers = append(headers, r...)
-				} else {
-					sh.notePurge(r)
-					b.open.add(number, r, value)
+		for headersAt := len(b.headers); len(body) > 0; {
+			name, value, end := table.Layout(body)
+			r, space := record(body[:end]), Space(body[name])
+			if body = body[end:]; space == Headers {
+				if len(b.headers) == headersAt {
+					b.headers = beginTransaction(b.headers, number)
 				}
-				body = body[end:]
+				b.headers = append(b.headers, r...)
+				endTransaction(b.headers[headersAt:])
+				continue
+			} else if space == Members {
+				sh.notePurge(r)
 			}
-			return headers
-		})
+			w := queuedWrite{hash: budget.name(space, r[name+1:value]).Hash, bytes: uint32(len(r))}
+			if w.order = uint32(number-sh.bounds.First)<<hashBits | uint32(w.hash>>(64-hashBits)); space.filed() {
+				ref := budget.heap.Store(&sh.applier.account.blocks, r)
+				w.at, w.bytes = uint64(ref), uint32(budget.heap.Size(ref))
+			} else {
+				w.at = open.keep(r)
+			}
+			open.writes = append(open.writes, w)
+			recordBytes += int(w.bytes)
+			boundBytes += max(int(w.bytes), r.appliedBytes(value), leastQueuedBytes)
+		}
 	}
-	sh.count(dirtyClass, b.open.recordBytes-before.recordBytes)
-	if b.bytes.Add(b.open.boundBytes - before.boundBytes); len(b.headers) > 0 {
+	open.recordBytes, open.boundBytes = open.recordBytes+int64(recordBytes), open.boundBytes+int64(boundBytes)
+	sh.count(dirtyClass, int64(recordBytes))
+	if b.bytes.Add(int64(boundBytes)); len(b.headers) > 0 {
 		sh.applier.run(b.headers)
 	}
-	return len(b.open.writes) - len(before.writes)
+	return len(open.writes) - before
 }
 
 // BacklogBytes returns the most memory that the deferred writes will come to. Any goroutine may call it.
@@ -188,13 +221,14 @@ func (sh *Bank) stepBacklog() (more bool) {
 	}
 	a, batch := b.applier, &b.sealed
 	for end := min(b.done+stepWrites, len(batch.writes)); b.done < end; {
-		some := batch.writes[b.done:min(b.done+aheadRecords/2, end)]
+		left := batch.writes[b.done:]
+		some := left[:windowOf(left)]
 		b.done += len(some)
-		for i, w := range some {
-			a.add(sh.slot(w.slot), firstRecord(batch.chunks[w.chunk][w.offset:]), i+1 == len(some) || some[i+1].slot != w.slot)
-		}
-		for _, w := range batch.writes[b.done:min(b.done+aheadRecords/2, len(batch.writes))] {
-			a.batch.Bytes(batch.chunks[w.chunk][w.offset:][:w.size])
+		b.prepare(some)
+		for i := len(some); i < min(len(some)+windowWrites, len(left)); i++ {
+			if w := &left[i]; !w.space().filed() {
+				a.batch.Bytes(batch.record(w)[:min(w.bytes, queuedAheadBytes)])
+			}
 		}
 		a.flush()
 	}
@@ -207,4 +241,35 @@ func (sh *Bank) stepBacklog() (more bool) {
 	batch.reset()
 	b.done = 0
 	return false
+}
+
+// windowWrites or so are applied together.
+const windowWrites = aheadRecords
+
+// windowOf returns how many of some sorted writes come next. It parts a name's writes only if they are many.
+func windowOf(writes []queuedWrite) int {
+	n := min(windowWrites, len(writes))
+	for n < min(2*windowWrites, len(writes)) && writes[n].hash == writes[n-1].hash {
+		n++
+	}
+	return n
+}
+
+// prepare hands the applier some of the sealed writes, with those of each name as one.
+func (b *backlog) prepare(writes []queuedWrite) {
+	a, batch, hashBits := b.applier, &b.sealed, b.applier.hashBits()
+	for len(writes) > 0 {
+		first, n := &writes[0], 1
+		w := a.add(a.slot(a.bounds.First + topology.Slot(first.order>>hashBits)))
+		if w.name.Hash = first.hash; first.space().filed() {
+			w.filed, w.filedBytes = table.Ref(first.at), int32(first.bytes)
+		} else {
+			w.set(batch.record(first))
+			for n < len(writes) && writes[n].hash == first.hash && writes[n].order == first.order && a.join(w, batch.record(&writes[n])) {
+				n++
+			}
+		}
+		writes = writes[n:]
+		w.last = len(writes) == 0 || (writes[0].order^first.order)>>hashBits != 0
+	}
 }

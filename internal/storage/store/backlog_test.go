@@ -4,9 +4,11 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/storage/delta"
 	"github.com/homestead-db/homestead/internal/storage/keycount"
 )
 
@@ -45,6 +47,41 @@ func TestDeferredWritesComeToTheSame(t *testing.T) {
 		check(late.Freeze(nil).Write())
 		if digest(late) != digest(eager) || late.BacklogBytes() != 0 || s.Stats().DirtyBytes != 0 {
 			t.Errorf("with a limit of %d, the data differs, or %d bytes are still dirty", mostBytes, s.Stats().DirtyBytes)
+		}
+	}
+}
+
+func TestANamesDeferredWritesComeToTheSame(t *testing.T) {
+	for seed := range uint64(200) {
+		random, values := rand.New(rand.NewPCG(seed, 0)), map[byte][]byte{}
+		eager, late := openShard(NewMemory(), patchSlots), openShard(NewMemory(), patchSlots)
+		misfits := seed%2 == 1
+		for i := range 300 {
+			key := []byte{byte(random.IntN(3))}
+			old, op := values[key[0]], opPut
+			value := fmt.Append([]byte(noise(100+random.IntN(3))), i)
+			logged := value
+			switch n := random.IntN(20); {
+			case n == 0:
+				op, value, logged = opDelete, nil, nil
+			case n > 1 && old != nil:
+				if misfits && i == 299 {
+					old = []byte(noise(99))
+				}
+				value = slices.Insert(slices.Clone(old), random.IntN(len(old)), byte(i))
+				op, logged = opPatch, delta.Append(nil, old, value)
+			}
+			values[key[0]] = value
+			effects := appendTransaction(nil, 0, func(buf []byte) []byte { return appendRecord(buf, op, Records, key, logged) })
+			check(eager.Apply(effects))
+			check(late.Defer(effects, keycount.Count{}, math.MaxInt64))
+			if random.IntN(100) == 0 { // after which patches meet values that are not in memory
+				check(late.Freeze(nil).Write())
+				late.Forget(0, func() bool { return random.IntN(2) == 0 })
+			}
+		}
+		if digest(late) != digest(eager) || late.Misfit() != eager.Misfit() {
+			t.Fatalf("seed %d: the data differs, or only one has a misfit", seed)
 		}
 	}
 }

@@ -26,6 +26,8 @@ type memtable struct {
 
 const spaceShift = 56
 
+func newEntry(space Space, ref table.Ref) uint64 { return uint64(space)<<spaceShift | uint64(ref) }
+
 // A dirty record's tag gives its place in its memtable, and by its lowest bit tells the active one from the frozen.
 // A record that has been superseded has the clean tag too, but is not in the table.
 const (
@@ -48,6 +50,9 @@ func (s *slot) placeInActive(ref table.Ref) int {
 // write makes a record its name's newest, and dirty.
 func (s *slot) write(at table.Place, space Space, r record) table.Ref {
 	m, place := &s.active, len(s.active.entries)
+	if space.filed() {
+		s.SetFlags(s.Flags() | activeIndexed)
+	}
 	if old := at.Ref; old != 0 && old.Tag() == cleanTag {
 		s.countClean(space, old, -1)
 	} else if old != 0 {
@@ -86,7 +91,7 @@ func (s *slot) list(place int, space Space, ref table.Ref) {
 			m.members++
 		}
 	}
-	m.entries[place] = uint64(space)<<spaceShift | uint64(ref)
+	m.entries[place] = newEntry(space, ref)
 	s.countDirty(m.heap.Size(ref))
 }
 

@@ -126,6 +126,7 @@ func (g *PointLookup) take(buf []byte) []byte {
 		value, hotKnown := g.settled(g.key)
 		if value == nil {
 			old, oldKnown := g.settled(g.key.Beside(byte(History))) // which has no patches
+			known = known && !g.slot.unindexed()
 			g.unlisted = known && hotKnown && !oldKnown
 			value, hotKnown = old, old != nil || hotKnown && oldKnown
 		}

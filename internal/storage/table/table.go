@@ -180,6 +180,19 @@ func (t *Table) MarkRead(at Place) { t.index().markRead(at) }
 
 // Put gives a name a copy of a record, whose kind is not zero, and which is no part of the one that it replaces.
 func (t *Table) Put(cache *BlockCache, at Place, record []byte, class Class) Ref {
+	at = t.vacate(cache, at)
+	ref := t.heap.Store(cache, record)
+	t.occupy(at, ref, class)
+	return ref
+}
+
+// Link is Put for a record that is in the heap already. The table takes a hold of its own.
+func (t *Table) Link(cache *BlockCache, at Place, ref Ref, class Class) {
+	ref.Hold()
+	t.occupy(t.vacate(cache, at), ref, class)
+}
+
+func (t *Table) vacate(cache *BlockCache, at Place) Place {
 	t.change()
 	if at.Ref != 0 {
 		t.heap.release(cache, at.Ref)
@@ -187,12 +200,14 @@ func (t *Table) Put(cache *BlockCache, at Place, record []byte, class Class) Ref
 		t.resize(max(minPlaces, 2*t.Places()))
 		at.i = t.index().free(at.entry)
 	}
-	ref := t.heap.Store(cache, record)
+	return at
+}
+
+func (t *Table) occupy(at Place, ref Ref, class Class) {
 	const kept = 1<<64 - 1<<hashShift | wasRead
 	if e := at.entry&kept | uint64(class)<<classShift | uint64(ref); e != at.entry {
 		t.index().store(at.i, e)
 	}
-	return ref
 }
 
 // Release ends a hold on one of the table's records, present or former.
