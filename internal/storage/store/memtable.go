@@ -109,11 +109,16 @@ func (m *memtable) record(place int) record { return m.heap.Record(m.ref(place))
 // aheadRecords are loaded together. By the time that a memtable is read, the processor has long forgotten it.
 const aheadRecords = 64
 
-// expect loads up to so many bytes of some records, from a place on.
-func (m *memtable) expect(batch *prefetch.Batch, from, bytes int) {
-	for place := from; place < min(from+aheadRecords, len(m.entries)); place++ {
-		m.ref(place).Expect(batch, bytes)
+// expectRecords adds to a batch up to so many bytes of the first of some entries' records.
+func expectRecords(batch *prefetch.Batch, entries []uint64, bytes int) {
+	for _, entry := range entries[:min(aheadRecords, len(entries))] {
+		table.RefIn(entry).Expect(batch, bytes)
 	}
+}
+
+// expectLater is called at the start of each aheadRecords entries, and loads the next so many.
+func (m *memtable) expectLater(batch *prefetch.Batch, place, bytes int) {
+	expectRecords(batch, m.entries[min(place+aheadRecords, len(m.entries)):], bytes)
 	batch.Load()
 }
 
