@@ -24,8 +24,12 @@ const (
 	thriftyParts = 2
 	// maxRest keeps one stalled write from holding up those after it.
 	maxRest = 250 * time.Millisecond
-	// spellTime is how long background work keeps a processor.
-	spellTime = time.Millisecond
+	// A shorter rest than leastRest is added to the next.
+	leastRest = time.Millisecond
+	// spellTime is how long background work keeps a processor. Each sleep costs two or three threads a wake-up.
+	spellTime = 4 * time.Millisecond
+	// breathTime is the least that it then sleeps.
+	breathTime = 250 * time.Microsecond
 )
 
 // A Pacer implements history.Pacer, for the checkpoints of one store.
@@ -84,6 +88,8 @@ type allowance struct {
 	mu   sync.Mutex
 	next time.Time     // for a turn to begin
 	cost time.Duration // of the last, with its rest
+
+	rests atomic.Uint32 // that steps have taken
 }
 
 // book returns how long to wait for a turn.
@@ -103,13 +109,15 @@ func (a *allowance) charge(took time.Duration, parts float64) {
 }
 
 func (a *allowance) step(parts float64, work func()) {
-	// This thread may have been watching the sockets, and another must take that over.
-	defer runtime.Gosched()
 	if parts == 1 {
 		work()
+		runtime.Gosched() // as nothing else may make it give way
 		return
 	}
-	time.Sleep(a.book())
+	if wait := a.book(); wait >= leastRest {
+		time.Sleep(wait)
+		a.rests.Add(1)
+	}
 	began := time.Now()
 	work()
 	a.charge(time.Since(began), parts)
@@ -120,6 +128,7 @@ type Spell struct {
 	pacer *Pacer // nil if it holds none
 	of    chan struct{}
 	began time.Time
+	rests uint32 // the disk's, by then
 }
 
 // Begin waits for one of half the processors, which End gives back.
@@ -140,7 +149,7 @@ func (p *Pacer) begin(of chan struct{}) *Spell {
 func (s *Spell) take(p *Pacer) {
 	select {
 	case s.of <- struct{}{}:
-		s.pacer, s.began = p, time.Now()
+		s.pacer, s.began, s.rests = p, time.Now(), p.disk.rests.Load()
 	case <-time.After(maxRest):
 	}
 }
@@ -148,9 +157,15 @@ func (s *Spell) take(p *Pacer) {
 // Breathe is called between small pieces of the work, and sleeps after each spellTime. The runtime would
 // let it run for 20 ms at a time, and a yield alone does not make that look at the sockets.
 func (s *Spell) Breathe() {
-	if p := s.pacer; p != nil && time.Since(s.began) > spellTime && !p.Hurried.Load() {
+	p := s.pacer
+	if p == nil || time.Since(s.began) <= spellTime || p.Hurried.Load() {
+		return
+	}
+	if rests := p.disk.rests.Load(); rests != s.rests && s.of == p.processors && len(s.of) == 1 && cap(s.of) > 1 {
+		s.began, s.rests = time.Now(), rests // it has slept already, and holds up nobody
+	} else {
 		s.End() // so that one shard's huge checkpoint holds up no other's
-		time.Sleep(spellTime / 4)
+		time.Sleep(breathTime)
 		s.take(p)
 	}
 }

@@ -79,7 +79,7 @@ func TestSpellsTakeTurnsOnHalfTheProcessors(t *testing.T) {
 }
 
 func TestUpkeepKeepsItsOwnPaceWhileCheckpointsAreUrgent(t *testing.T) {
-	const pieces, piece = 5000, spellTime / 3
+	const pieces, piece = 5000, time.Millisecond / 3
 	work := func() { time.Sleep(piece) }
 	for resource, use := range map[string]func(*Worker){
 		"the disk":    func(w *Worker) { w.Step(work); w.Breathe() },
@@ -109,7 +109,7 @@ func TestUpkeepKeepsItsOwnPaceWhileCheckpointsAreUrgent(t *testing.T) {
 // Twelve shards come due within 40 s, each with a second of work, and are fully urgent a minute later.
 func TestMergesThatComeDueTogetherTakeASmallPartOfACore(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const shards, pieces, piece, window = 12, 3000, spellTime / 3, 2 * time.Second
+		const shards, pieces, piece, window = 12, 3000, time.Millisecond / 3, 2 * time.Second
 		p, began := New(calm, urgent), time.Now()
 		p.processors = make(chan struct{}, 2)
 		var done [50]atomic.Int64

@@ -88,7 +88,7 @@ func (w *Worker) Breathe() {
 	if took := time.Since(w.began); took > spellTime {
 		if parts := w.processorParts(); parts > 1 {
 			w.processors.charge(took, parts/float64(cap(w.pacer.processors)))
-			time.Sleep(max(w.processors.book(), spellTime/4))
+			time.Sleep(max(w.processors.book(), breathTime))
 		}
 		w.began = time.Now()
 	}
