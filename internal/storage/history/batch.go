@@ -1,11 +1,17 @@
 package history
 
-import "slices"
+import (
+	"slices"
+	"unsafe"
+)
 
 // An Entry has been read in order to be copied. It keeps its compressed form, which spares a writer most of its work.
 type Entry struct {
-	At         Pointer
-	Key, Value []byte
+	At  Pointer
+	Key []byte
+	// Value is nil in a Batch if the entry is compressed. Only there is Of set.
+	Value []byte
+	Of    Summary
 
 	codec  *codec
 	how    method
@@ -22,11 +28,20 @@ type Batch struct {
 
 // Add copies an entry.
 func (b *Batch) Add(e Entry) {
-	for _, part := range [...]*[]byte{&e.Key, &e.Value, &e.stored} {
-		b.memory = append(b.memory, *part...)
-		*part = b.memory[len(b.memory)-len(*part):]
+	if e.codec == nil || e.Value != nil {
+		e.Of = Summarize(e.Value)
+	}
+	if e.Key = b.keep(e.Key); e.codec == nil {
+		e.Value = b.keep(e.Value)
+	} else {
+		e.Value, e.stored = nil, b.keep(e.stored)
 	}
 	b.Entries = append(b.Entries, e)
+}
+
+func (b *Batch) keep(part []byte) []byte {
+	b.memory = append(b.memory, part...)
+	return b.memory[len(b.memory)-len(part):]
 }
 
 // Read adds the entry at a pointer.
@@ -42,7 +57,7 @@ func (b *Batch) Read(f *File, at Pointer) (err error) {
 }
 
 // Bytes returns the size of the copies.
-func (b *Batch) Bytes() int { return len(b.memory) }
+func (b *Batch) Bytes() int { return len(b.memory) + len(b.Entries)*int(unsafe.Sizeof(Entry{})) }
 
 // Reset ends them.
 func (b *Batch) Reset() { b.Entries, b.memory = b.Entries[:0], b.memory[:0] }

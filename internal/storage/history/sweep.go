@@ -190,19 +190,24 @@ func (s *Sweep) each(f *File, from int64, visit func(at Pointer, raw []byte) (mo
 // read returns at least so many bytes from an offset on, if the file has them.
 func (s *Sweep) read(f *File, offset int64, least int) (_ []byte, err error) {
 	if s.file != f || offset < s.offset || offset+int64(least) > s.offset+int64(len(s.buffer)) {
-		pacer := s.Pacer
-		if f.remote != nil {
-			pacer = remoteSteps{len(s.buffer)}
-		}
-		size := max(least, int(min(int64(pacer.StepBytes()), f.Bytes-offset)))
-		s.file, s.offset, s.buffer = f, offset, slices.Grow(s.buffer[:0], size)
-		pacer.Step(func() { s.buffer, err = f.readAt(s.buffer[:size], offset) })
-		if err != nil && len(s.buffer) < least && least < size { // the bad block may lie further on
-			s.buffer, err = f.readAt(s.buffer[:least], offset)
-		}
-		if len(s.buffer) >= least {
-			err = nil
-		}
+		err = s.refill(f, offset, least)
 	}
 	return s.buffer[offset-s.offset:], err
+}
+
+func (s *Sweep) refill(f *File, offset int64, least int) (err error) {
+	pacer := s.Pacer
+	if f.remote != nil {
+		pacer = remoteSteps{len(s.buffer)}
+	}
+	size := max(least, int(min(int64(pacer.StepBytes()), f.Bytes-offset)))
+	s.file, s.offset, s.buffer = f, offset, slices.Grow(s.buffer[:0], size)
+	pacer.Step(func() { s.buffer, err = f.readAt(s.buffer[:size], offset) })
+	if err != nil && len(s.buffer) < least && least < size { // the bad block may lie further on
+		s.buffer, err = f.readAt(s.buffer[:least], offset)
+	}
+	if len(s.buffer) >= least {
+		return nil
+	}
+	return err
 }

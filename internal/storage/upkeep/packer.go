@@ -12,8 +12,9 @@ import (
 	"github.com/homestead-db/homestead/internal/storage/pack"
 )
 
-// batchBytes of entries have their pointers looked up together.
-const batchBytes = 1 << 20
+// batchBytes of entries have their pointers looked up together. A user with more than that has theirs
+// searched once for each batch, as entries come by age.
+const batchBytes = 6 << 20
 
 // A packer copies the live ones of the entries that it is given to packs, and commits each pack as it fills.
 // It looks up only those entries' pointers, so neither its work nor its memory grows with the bank.
@@ -62,7 +63,7 @@ func (p *packer) copyLive() (err error) {
 	for i, m := range moves {
 		if m.Was.Address != entries[i].At.Address {
 			continue
-		} else if m.Of != history.Summarize(entries[i].Value) {
+		} else if m.Of != entries[i].Of {
 			return m.Was.Foreign()
 		} else if m.At, err = p.out.Copy(&entries[i]); err != nil {
 			return err
