@@ -129,9 +129,9 @@ func (e *PebbleEngine) Options(dir string) *pebble.Options {
 		options.TargetFileSizes[level] = TableBytes
 	}
 	options.Experimental.LevelMultiplier = 6
-	// The kernel's own readahead can be megabytes, which the log's syncs would queue behind.
+	// The kernel's own readahead can be megabytes, which the log's syncs would queue behind. Merges read through mergedFiles.
 	options.Local.ReadaheadConfig = objstorageprovider.NewReadaheadConfig()
-	options.Local.ReadaheadConfig.Set(objstorageprovider.SysReadahead, objstorageprovider.SysReadahead)
+	options.Local.ReadaheadConfig.Set(objstorageprovider.FadviseSequential, objstorageprovider.SysReadahead)
 	// Without a log, an ingestion that is queued behind a memtable is not durable.
 	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
 	// Reads never start a compaction: the hot ones do not reach Pebble.

@@ -23,7 +23,7 @@ import (
 // This file finds the damage in Pebble's files that Pebble would miss, mistake or be slow to report.
 
 func (fs *tableFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
-	file, err := fs.FS.Open(name, options...)
+	file, err := fs.FS.Open(name) // and not for the kernel's own readahead: see Options
 	if err != nil {
 		return nil, markUnreadable(err)
 	}
@@ -35,6 +35,9 @@ func (fs *tableFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error
 			return nil, err
 		}
 		return outlinedFile{File: file, outline: t.outline}, nil
+	}
+	if slices.Contains(options, vfs.SequentialReadsOption) && strings.HasSuffix(name, TableSuffix) {
+		file = &mergedFile{File: file, open: func() (vfs.File, error) { return fs.FS.Open(name) }, windowBytes: fs.windowBytes}
 	}
 	return fs.check(file, name)
 }

@@ -21,14 +21,15 @@ type tableFS struct {
 	gauge *latency.Gauge
 	known knownTables
 	// These are Pebble's, if it reads and merges through this.
-	options *pebble.Options
-	urgency func() float64
+	options     *pebble.Options
+	urgency     func() float64
+	windowBytes int // see mergedFile
 	// newWriter takes files of its own.
 	newWriter func() (*directio.Writer, error)
 }
 
 func (e *PebbleEngine) tableFS(known knownTables) *tableFS {
-	return &tableFS{e.FS, e.Pace, e.Gauge, known, nil, nil, directio.NewWriter}
+	return &tableFS{e.FS, e.Pace, e.Gauge, known, nil, nil, mergeWindowBytes(e.BlockCacheBytes), directio.NewWriter}
 }
 
 func (fs *tableFS) Unwrap() vfs.FS { return fs.FS }
