@@ -129,7 +129,6 @@ type encoder struct {
 	short         *matcher // of the same text
 	codes         *codebook
 	buffer, coded []byte
-	space         *matchSpace
 }
 
 func (c *codec) newEncoder() *encoder {
@@ -146,10 +145,7 @@ func (c *codec) newEncoder() *encoder {
 // match fills the buffer. A body that is long, or unlike the text, is searched for repeats of its own too.
 func (e *encoder) match(body []byte) {
 	if len(body) <= maxMatcherBytes {
-		if e.space == nil {
-			e.space = new(matchSpace)
-		}
-		if e.buffer = append(e.buffer[:0], e.short.match(e.space, body)...); len(e.buffer) <= len(body)*2/3 {
+		if e.buffer = e.short.append(e.buffer[:0], body); len(e.buffer) <= len(body)*2/3 {
 			return
 		}
 	}

@@ -26,11 +26,11 @@ func TestS2DecodesWhatTheMatcherWrites(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	for _, size := range []int{s2.MinDictSize, 100, 2000, 16 << 10, s2.MaxDictSize} {
 		text := collage(random, []byte("the first sixteen bytes"), size)
-		m, dict, space := newMatcher(text), s2.MakeDict(text, nil), new(matchSpace)
+		m, dict := newMatcher(text), s2.MakeDict(text, nil)
 		before, after := 0, 0
 		for size := range maxMatcherBytes + 1 {
 			body := collage(random, text, size)
-			matched := m.match(space, body)
+			matched := m.append(nil, body)
 			if got, err := dict.Decode(nil, matched); err != nil || !bytes.Equal(got, body) {
 				t.Fatalf("%d bytes, against %d, came back changed: %v", size, len(text), err)
 			}
