@@ -25,30 +25,51 @@ func (s *shop) setOrder(u *user, n uint32, stage ledger.Stage) [][]byte {
 	return words("SET", u.order(n), s.request.Payload)
 }
 
-// BenchmarkCollection gives every user 40 orders, one at each checkpoint, deletes every other, and reports
-// the CPU that it takes to collect the files, for each order that stays. Run it with -benchtime 1x.
+// BenchmarkCollection gives every user 40 orders, one at each checkpoint, and reports the CPU that it takes to collect
+// the files, for each order that stays. Every other order has been deleted, or else each has changed twice, and a
+// seller has as many as 2,500 users. Run it with -benchtime 1x.
 func BenchmarkCollection(b *testing.B) {
-	const users, orders = 20_000, 40
+	const users, orders, sellerShare = 20_000, 40, 2_500
+	b.Run("deleted", func(b *testing.B) {
+		collect(b, users, users*orders/2, orders+1, func(s *shop, u *user, round uint32) {
+			if round < orders {
+				s.apply(u, s.setOrder(u, round, ledger.Placed))
+				return
+			}
+			args := words("DEL")
+			for n := uint32(0); n < orders; n += 2 {
+				args = append(args, u.order(n))
+			}
+			s.apply(u, args)
+		})
+	})
+	b.Run("changed", func(b *testing.B) {
+		collect(b, users/2, (users/2+sellerShare)*orders, orders+2, func(s *shop, u *user, round uint32) {
+			each := uint32(1)
+			if u == &s.users[0] {
+				each += sellerShare
+			}
+			for stage := ledger.Placed; stage <= ledger.Shipped; stage++ {
+				for i, n := uint32(0), round-uint32(stage); i < each && n < orders; i++ {
+					s.apply(u, s.setOrder(u, n*each+i, stage))
+				}
+			}
+		})
+	})
+}
+
+func collect(b *testing.B, users, staying int, rounds uint32, write func(s *shop, u *user, round uint32)) {
 	s, data := newShopOf(users, slots, referenceGoods(true)), must(store.Open(b.TempDir(), store.Options{MemoryBytes: *memoryMiB << 20}))
 	defer func() { check(data.Close()) }()
 	s.open(data)
+	s.shape.FinalStage = ledger.Shipped
 	data.Hurry()
-	round := func(write func(u *user) [][]byte) {
+	for round := range rounds {
 		for i := range s.users {
-			s.apply(&s.users[i], write(&s.users[i]))
+			write(s, &s.users[i], round)
 		}
 		check(s.shard.Freeze(nil).Write())
 	}
-	for n := range uint32(orders) {
-		round(func(u *user) [][]byte { return s.setOrder(u, n, ledger.Placed) })
-	}
-	round(func(u *user) [][]byte {
-		args := words("DEL")
-		for n := uint32(0); n < orders; n += 2 {
-			args = append(args, u.order(n))
-		}
-		return args
-	})
 	before, _ := data.Footprint()
 	began, _ := usage()
 	for b.Loop() {
@@ -58,6 +79,7 @@ func BenchmarkCollection(b *testing.B) {
 	}
 	ended, _ := usage()
 	after, _ := data.Footprint()
-	b.ReportMetric(float64(ended-began)/(users*orders/2), "cpu-ns/order")
+	b.ReportMetric(float64(ended-began)/float64(staying), "cpu-ns/order")
 	b.ReportMetric(float64(after)/float64(before), "after/before")
+	b.ReportMetric(float64(after)/float64(staying), "B/order")
 }
