@@ -38,4 +38,8 @@ with tempfile.TemporaryDirectory() as scratch, real("affb8150", regions=("west",
     trial(c, "b", "west-4", "west-2", None)
     for name in c.names()[2:]:
         upgrade(c, name, new)
-    trial(c, "c", "west-5", "west-1", new, lambda: need(c.run("west-1", "finish-upgrade", binary=new)[0] == 0, "the trial is void") or time.sleep(5))
+
+    def finish():
+        need(c.wait(lambda: c.run("west-1", "finish-upgrade", binary=new)[0] == 0, 30), f"the trial is void: {c.run('west-1', 'finish-upgrade', binary=new)}")
+        time.sleep(5)
+    trial(c, "c", "west-5", "west-1", new, lambda: finish)
