@@ -127,7 +127,7 @@ func (o *object) sampleBucket() (page, bool) {
 	if o.count <= 4*fewMembers || !o.r.step() {
 		return nil, false
 	}
-	return o.r.tx.Sample(o.bucketKey(0)[:idBytes+1], o.count, o.r.draw)
+	return o.r.tx.Sample(o.bucketKey(0)[:idBytes], o.count, o.r.draw)
 }
 
 // worthGathering reports whether reading every member is cheaper than n picks.

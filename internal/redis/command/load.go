@@ -198,6 +198,8 @@ func (r *Runner) loadRecord(w store.Write, renew func(id uint64) uint64, step []
 	var c record
 	if len(w.Key) < hashBytes || !c.parse(w.Value) || !r.env.holds(w.Key[hashBytes:]) {
 		return 0, errLoadMalformed
+	} else if c.generations != (generations{}) && r.env.Format < generationsSince {
+		return 0, ErrNotUpgraded
 	}
 	if c.spread() {
 		c.id, c.salt = renew(c.id), (&object{record: c}).seed()

@@ -178,6 +178,7 @@ func (o *object) editBucket(name []byte, replacement ...entry) int {
 		r.put(store.Members, key, r.value)
 	} else {
 		r.delete(store.Members, key)
+		o.noteDeletedBucket()
 	}
 	return len(replacement) - min(to-from, 1)
 }
@@ -196,42 +197,44 @@ func (o *object) hash(name []byte) uint32 {
 
 // bucketKey is valid until the next use of r.key.
 func (o *object) bucketKey(hash uint32) []byte {
-	o.r.key = binary.BigEndian.AppendUint32(append(appendID(o.r.key[:0], o.id), bucketTag), hash)
+	generation, _ := o.generations.at(hash)
+	o.r.key = o.appendBucketKey(o.r.key[:0], generation, uint64(hash))
 	return o.r.key
 }
 
 // buckets visits buckets in the order of their hashes, starting at from, until
 // visit returns false. It must not write.
 func (o *object) buckets(from uint32, visit func(hash uint32, bucket page) bool) {
-	r := o.r
-	if !r.step() {
-		return
+	if _, end := o.generations.at(from); o.bucketsBetween(from, end, visit) && end < hashesEnd {
+		o.bucketsBetween(uint32(end), hashesEnd, visit)
 	}
-	more := true
+}
+
+// bucketsBetween is buckets within one generation, and reports whether it got to the end.
+func (o *object) bucketsBetween(from uint32, end uint64, visit func(hash uint32, bucket page) bool) bool {
+	r := o.r
+	more := r.step()
 	each := func(key, bucket []byte) bool {
 		r.stepsLeft -= len(bucket) / stepBytes
 		more = r.step() && visit(binary.BigEndian.Uint32(key[len(key)-hashBytes:]), bucket)
 		return more
 	}
-	var bounds [2][idBytes + 1 + hashBytes]byte
-	if !r.tx.InMemory() {
-		r.tx.Scan(store.Members, o.bucketKey(from), o.appendBound(bounds[0][:0], hashesEnd), each)
-		return
+	var bounds [2][idBytes + 1 + 2*hashBytes]byte
+	generation, _ := o.generations.at(from)
+	if more && !r.tx.InMemory() {
+		r.tx.Scan(store.Members, o.bucketKey(from), o.appendBucketKey(bounds[0][:0], generation, end), each)
+		return more
 	}
 	// Hashes are even, so equal ranges of them make segments of equal size. A small collection
 	// goes on past a missing one, so that the store learns of them all in one run.
 	width := uint64(hashesEnd) >> min(bits.Len(uint(o.count/segmentMembers)), 8*hashBytes)
-	for at := uint64(from); more && at < hashesEnd && (r.tx.Err() == nil || o.count <= fewMembers); {
+	for at := uint64(from); more && at < end && (r.tx.Err() == nil || o.count <= fewMembers); {
 		first := at &^ (width - 1)
-		segment := store.Segment{First: o.appendBound(bounds[0][:0], first), End: o.appendBound(bounds[1][:0], first+width)}
+		segment := store.Segment{First: o.appendBucketKey(bounds[0][:0], generation, first), End: o.appendBucketKey(bounds[1][:0], generation, min(first+width, end))}
 		r.tx.ScanSegment(segment, o.bucketKey(uint32(at)), each)
 		at = first + width
 	}
-}
-
-// appendBound appends the first key of the buckets from a hash on, which may be hashesEnd.
-func (o *object) appendBound(b []byte, hash uint64) []byte {
-	return binary.BigEndian.AppendUint32(append(appendID(b, o.id), bucketTag+byte(hash/hashesEnd)), uint32(hash))
+	return more
 }
 
 // all yields every member, in order if the kind has one. yield must not write.

@@ -14,6 +14,7 @@ import (
 //	Records   hash, key                  record
 //	History   hash, key                  record, if it has seldom changed: see staysHistory
 //	Members   id, 'b', hash(name)        a bucket of a hash, set or sorted set
+//	Members   id, 'c', generation, hash(name)    the same, after many have been deleted: see generations.go
 //	Members   id, 'p', number            a tree page of a list, sorted set or stream, or a string's chunk
 //	Members   id 0, deadline, key        nothing: the index of expiring keys, each by its nextDeadline
 //	Members   id 0, 2^63, partition      the time of its last erasure
@@ -30,10 +31,11 @@ import (
 const (
 	hashBytes = 4
 	// groupMask is the part of a key's hash that is its partition's.
-	groupMask = 0xffff_0000
-	idBytes   = 8
-	bucketTag = 'b'
-	pageTag   = 'p'
+	groupMask      = 0xffff_0000
+	idBytes        = 8
+	bucketTag      = 'b'
+	laterBucketTag = 'c'
+	pageTag        = 'p'
 	// deadlineBytes is the length of an index entry's key before the user's key.
 	deadlineBytes = idBytes + 8
 )
@@ -97,6 +99,9 @@ const (
 	saltFlag    = 0x80 // since format 5
 )
 
+// generationsFlag is added to the height, as the first byte has no room.
+const generationsFlag = 0x40
+
 // A record is the stored value of a key.
 type record struct {
 	kind kind
@@ -117,6 +122,8 @@ type record struct {
 	// that it has used.
 	height   int
 	lastPage uint64
+	// generations is zero unless buckets have been deleted, since format 8.
+	generations generations
 	// head and tail are the ends of a spread list or stream, which are not in its tree.
 	head, tail page
 	// summary is a stream's streamSummary, or has the deadlines of a hash's fields: see deadlines.go.
@@ -183,7 +190,11 @@ func (c *record) append(b []byte) []byte {
 	}
 	if c.spread() {
 		b = binary.AppendUvarint(b, c.id)
-		b = binary.AppendUvarint(b, uint64(c.height))
+		if c.generations == (generations{}) {
+			b = binary.AppendUvarint(b, uint64(c.height))
+		} else {
+			b = c.generations.append(binary.AppendUvarint(b, uint64(c.height)|generationsFlag))
+		}
 		b = binary.AppendUvarint(b, c.lastPage)
 	}
 	if c.salt != 0 {
@@ -218,7 +229,9 @@ func (c *record) parse(b []byte) bool {
 	}
 	if tag&spreadFlag != 0 {
 		c.id, b = cutUvarint(b)
-		height, b = cutUvarint(b)
+		if height, b = cutUvarint(b); height&generationsFlag != 0 {
+			height, b = height&^generationsFlag, c.generations.cut(b)
+		}
 		c.lastPage, b = cutUvarint(b)
 	}
 	if tag&saltFlag != 0 {
