@@ -11,20 +11,26 @@ import (
 // flood counts as over.
 const settledSeconds = 3
 
+// onsetSeconds are those at the start of a flood that the later waits leave out.
+const onsetSeconds = 2
+
 // Completed counts the requests that were answered during a phase, whenever they
 // were scheduled.
 type Completed struct {
 	Reads  int64 `json:"reads"`
 	Writes int64 `json:"writes"`
-	// In a flood, these hold the waits of the attempts that were answered, without the refused ones before them.
-	AdmittedReads  Histogram `json:"admitted_reads,omitzero"`
-	AdmittedWrites Histogram `json:"admitted_writes,omitzero"`
+	// In a flood, these hold the waits of the attempts that were answered, without the refused ones before them:
+	// in its first onsetSeconds, and later.
+	AdmittedReads  [2]Histogram `json:"admitted_reads,omitzero"`
+	AdmittedWrites [2]Histogram `json:"admitted_writes,omitzero"`
 }
 
 func (c *Completed) add(other *Completed) {
 	c.Reads, c.Writes = c.Reads+other.Reads, c.Writes+other.Writes
-	c.AdmittedReads.Add(&other.AdmittedReads)
-	c.AdmittedWrites.Add(&other.AdmittedWrites)
+	for i := range c.AdmittedReads {
+		c.AdmittedReads[i].Add(&other.AdmittedReads[i])
+		c.AdmittedWrites[i].Add(&other.AdmittedWrites[i])
+	}
 }
 
 // complete counts a request that was answered at the given time, by an attempt that took so long.
@@ -42,8 +48,10 @@ func (r *Recording) complete(class Class, at, attempt time.Duration) {
 		if class == Read {
 			count, admitted = &c.Reads, &c.AdmittedReads
 		}
-		if *count++; phase.Flood {
-			admitted.Record(max(attempt, 0))
+		if *count++; phase.Flood && left+phase.Seconds < onsetSeconds {
+			admitted[0].Record(max(attempt, 0))
+		} else if phase.Flood {
+			admitted[1].Record(max(attempt, 0))
 		}
 	}
 }
@@ -58,6 +66,9 @@ type Flood struct {
 	// These two leave out the attempts that were refused, and the pauses before retries.
 	AdmittedReads  Waits `json:"admitted_reads"`
 	AdmittedWrites Waits `json:"admitted_writes"`
+	// These two also leave out those of its onset.
+	LaterReads  Waits `json:"later_admitted_reads"`
+	LaterWrites Waits `json:"later_admitted_writes"`
 	// SettledSeconds is how long after its end the usual limits held again, if they did.
 	SettledSeconds *float64 `json:"settled_s"`
 }
@@ -71,7 +82,9 @@ func (r *Recording) floods(series []Point) (floods []Flood) {
 		reads, writes := float64(r.Completed[i].Reads)/phase.Seconds, float64(r.Completed[i].Writes)/phase.Seconds
 		writeRate := r.Rate / (1 + w.ReadsPerWrite)
 		f := Flood{Phase: i, OpsPerSecond: math.Round(reads + writes), WriteLoad: writes / writeRate}
-		f.AdmittedReads, f.AdmittedWrites = r.Completed[i].AdmittedReads.Waits(), r.Completed[i].AdmittedWrites.Waits()
+		c := &r.Completed[i]
+		f.AdmittedReads, f.LaterReads = sum(&c.AdmittedReads[0], &c.AdmittedReads[1]).Waits(), c.AdmittedReads[1].Waits()
+		f.AdmittedWrites, f.LaterWrites = sum(&c.AdmittedWrites[0], &c.AdmittedWrites[1]).Waits(), c.AdmittedWrites[1].Waits()
 		if w.ReadsPerWrite > 0 {
 			f.ReadLoad = reads / (r.Rate - writeRate)
 		}

@@ -168,8 +168,8 @@ func (r *Report) printSummary(p *page) {
 		r.Reads.Refused, share(r.Reads), r.Writes.Refused, share(r.Writes), r.Retries)
 	p.line("summary  cores: %s, generator %.1f, stolen %s", servers, r.GeneratorCores, stolen)
 	for _, f := range r.Floods {
-		p.line("summary  flood: a load of %.2f in reads and %.2f in writes was served; p99 ms of those admitted: reads %s, writes %s",
-			f.ReadLoad, f.WriteLoad, f.AdmittedReads.P99, f.AdmittedWrites.P99)
+		p.line("summary  flood: a load of %.2f in reads and %.2f in writes was served; p99 ms of those admitted: reads %s, writes %s; after its first %d s, %s and %s",
+			f.ReadLoad, f.WriteLoad, f.AdmittedReads.P99, f.AdmittedWrites.P99, onsetSeconds, f.LaterReads.P99, f.LaterWrites.P99)
 	}
 	for i, f := range r.Recoveries[:min(len(r.Recoveries), len(r.Aftermaths)/2)] {
 		for edge, writable := range []*float64{f.WritableSeconds, f.WritableAgainSeconds} {
