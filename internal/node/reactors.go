@@ -37,7 +37,7 @@ var (
 type reactors struct {
 	started [host.MaxParts]atomic.Pointer[reactor]
 	inUse   atomic.Int64
-	busiest atomic.Int64 // the time at work of whichever was busiest, since that was last taken
+	busiest atomic.Int64 // the time at work of whichever was busiest
 
 	// These belong to the loop.
 	balancer   *apportion.Balancer

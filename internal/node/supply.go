@@ -32,7 +32,8 @@ func (n *node) watchSupply(ctx context.Context) {
 	last, at := contention.Read(fs, os.Getpid()), time.Now()
 	var stalls stallGauge
 	go stalls.watch(ctx)
-	used, commands := processorTime(), uint64(0)
+	go n.fullness.watch(ctx, fs, &n.reactors.busiest)
+	used, commands, busiest := processorTime(), uint64(0), int64(0)
 	for ticks := time.Tick(time.Second); ; {
 		select {
 		case <-ctx.Done():
@@ -40,13 +41,13 @@ func (n *node) watchSupply(ctx context.Context) {
 		case <-ticks:
 		}
 		reading, now := contention.Read(fs, os.Getpid()), time.Now()
-		usedBefore, commandsBefore, taken := used, commands, reading.TakenSince(last)
-		used, commands = processorTime(), n.server.Stats().Commands
+		usedBefore, commandsBefore, busiestBefore, taken := used, commands, busiest, reading.TakenSince(last)
+		used, commands, busiest = processorTime(), n.server.Stats().Commands, n.reactors.busiest.Load()
 		n.latest.Store(&health.Supply{
 			Withheld: reading.WithheldSince(last), Taken: taken,
 			Unattended: commands-commandsBefore < health.FewCalls && taken < spareMachine,
 			Stalled:    stalls.take(now.Sub(at), used-usedBefore),
-			Busiest:    float64(n.reactors.busiest.Swap(0)) / float64(now.Sub(at)),
+			Busiest:    float64(busiest-busiestBefore) / float64(now.Sub(at)),
 		})
 		last, at = reading, now
 	}

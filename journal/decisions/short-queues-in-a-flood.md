@@ -1,5 +1,7 @@
 # Short queues in a flood
 
+[A pace](pacing-a-flood.md) has since replaced these short queues. The longer passes remain.
+
 ## The problem
 
 Under overload, throughput held but every answer was slow. At 1.5 times capacity the median read took 670 ms, and tripled writes alone took it from 10 ms to 178. A write could wait 100 ms for a seat and 300 more in its window's queue. That queue kept the processors full, so reads waited too. The commonest refusal said `batch too long`, of requests that were in no batch.

@@ -24,8 +24,11 @@ const (
 type ProcessWindow struct {
 	// Room returns the memory that calls under way may take.
 	Room func() (bytes int64)
+	// Full, unless nil, reports whether the processors have no time to spare. Calls that fill them are then paced.
+	Full func() bool
 
 	seating
+	flood    flood
 	underWay int     // seats, with those that were overtaken
 	strain   float64 // the mean of recent answers, from 0 to 1
 }
@@ -34,14 +37,17 @@ func (p *ProcessWindow) enter(a Applicant, seat *Seat, now time.Duration) (full 
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.advance(now)
+	p.judgeFlood(now)
 	if !a.Again {
-		if full = p.limit(seat.bulk); full != None {
+		if full = p.limit(seat.bulk, now); full != None {
 			p.keep(a.Waiter, seat.bulk)
 			return full
 		}
 	}
 	seat.enteredProcess = p.all.now
-	p.take(*seat)
+	if p.take(*seat); !seat.bulk {
+		p.flood.noteEntry(a)
+	}
 	p.underWay += int(seat.width)
 	return None
 }
@@ -53,18 +59,39 @@ func (p *ProcessWindow) leave(seat Seat, now time.Duration, answer *Answer) {
 	if answer != nil {
 		p.strain += (float64(answer.Strain)/float64(call.MaxStrain) - p.strain) / recentAnswers
 	}
+	if p.judgeFlood(now); answer != nil && !seat.bulk {
+		p.flood.noteAnswer(now - time.Duration(seat.enteredProcess)*tickTime - answer.Trip)
+	}
 	p.free(seat, seat.enteredProcess, now, answer)
-	p.wake(int(seat.width), func(bulk bool) bool { return p.limit(bulk) == None })
+	p.wake(int(seat.width), func(bulk bool) bool { return p.limit(bulk, now) == None })
 }
 
-func (p *ProcessWindow) limit(bulk bool) Limit {
-	calls, most, span := p.ledgerFor(bulk), max(int(p.Room()/seatMemoryBytes), trickle), p.trip+min(strainedQueueTime, p.flood.queueTime())
+func (p *ProcessWindow) refuse(a Applicant, now time.Duration) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.judgeFlood(now)
+	p.flood.open.noteOffer(a)
+}
+
+func (p *ProcessWindow) judgeFlood(now time.Duration) {
+	if p.Full != nil {
+		p.flood.advance(p.full, now)
+	}
+}
+
+// full also goes by the leaders' strain, as a gateway's own processors may be idle.
+func (p *ProcessWindow) full() bool { return p.Full() || p.strain > 0.9 }
+
+func (p *ProcessWindow) limit(bulk bool, now time.Duration) Limit {
+	calls, most, span := p.ledgerFor(bulk), max(int(p.Room()/seatMemoryBytes), trickle), p.trip+strainedQueueTime
 	if bulk { // a strained node adds more than bulkQueueTime to any call
 		span -= (span - p.trip) / 5
 	}
 	switch {
 	case p.underWay >= share(most, bulk) && (bulk || calls.seated >= trickle): // one large request shuts nobody out
 		return Memory
+	case !bulk && !p.flood.admits(now):
+		return Processors
 	case calls.hasRoom(span, 0): // which spares most calls the power
 	case !calls.hasRoom(span, share(int(float64(most)*math.Pow(strainedSlack/float64(most), p.strain)), bulk)):
 		return Processors

@@ -15,7 +15,6 @@ type seating struct {
 	// A bulk load has to find room among all calls, and any other call only among the others.
 	// A load of expensive calls may keep far more seats than it turns out to have earned.
 	all, others ledger
-	flood       flood // of the others
 	answeredAt  time.Duration
 	trip        time.Duration // the mean of recent answers
 
@@ -40,7 +39,6 @@ func share(seats int, bulk bool) int {
 func (s *seating) advance(now time.Duration) {
 	s.all.advance(now)
 	s.others.advance(now)
-	s.flood.advance(now)
 }
 
 func (s *seating) take(seat Seat) {
@@ -59,15 +57,8 @@ func (s *seating) free(seat Seat, entered tick, now time.Duration, answer *Answe
 		s.trip += (answer.Trip - s.trip) / recentAnswers
 	}
 	if !seat.bulk {
-		if s.others.leave(entered, seat.width, answer != nil); answer != nil {
-			s.flood.noteAnswer(now - time.Duration(entered)*tickTime - answer.Trip)
-		}
+		s.others.leave(entered, seat.width, answer != nil)
 	}
-}
-
-func (s *seating) refuse(now time.Duration) {
-	s.advance(now)
-	s.flood.refused[0]++
 }
 
 func (s *seating) keep(w Waiter, bulk bool) {

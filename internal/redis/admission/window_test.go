@@ -20,6 +20,8 @@ type plant struct {
 	trip     time.Duration
 	lag      time.Duration // of each answer besides, as from a slow disk
 	strain   call.Strain
+	// busy is the share of its capacity that it has lately used.
+	busy float64
 
 	now    time.Duration
 	random *rand.Rand
@@ -41,6 +43,10 @@ type source struct {
 	// oneUser sends all its calls to one partition. Those of a stuck source time out, and those
 	// of an instant one skip the queue.
 	oneUser, stuck, instant bool
+	// retries is how many of its refused calls it may offer again in each millisecond. It keeps those of half a second.
+	retries, toRetry int
+	// window, unless zero, is the most calls that it has under way.
+	window, underWay int
 
 	offered, answered int
 	refused           [Backlog]int
@@ -59,13 +65,19 @@ func (p *plant) run(d time.Duration, sources ...*source) {
 	for end := p.now + d; p.now < end; p.now += ms {
 		var offers []*source
 		for _, s := range sources {
-			offers = append(offers, slices.Repeat([]*source{s}, s.rate)...)
+			again := min(s.retries, s.toRetry)
+			n := s.rate + again
+			if s.toRetry = min(s.toRetry-again, 500*s.retries); s.window > 0 {
+				n = min(n, s.window-s.underWay)
+			}
+			offers = append(offers, slices.Repeat([]*source{s}, n)...)
 		}
 		p.random.Shuffle(len(offers), func(i, j int) { offers[i], offers[j] = offers[j], offers[i] })
 		for _, s := range offers {
 			p.offer(s)
 		}
 		n := min(p.capacity, len(p.queue))
+		p.busy += (float64(n)/float64(max(p.capacity, 1)) - p.busy) / 100
 		due := p.now + p.trip + p.lag
 		p.ending[due], p.queue = append(p.ending[due], p.queue[:n]...), p.queue[n:]
 		for _, j := range p.ending[p.now] {
@@ -85,6 +97,7 @@ func (p *plant) offer(s *source) {
 	switch j := (job{seat, p.now, s, window}); {
 	case full != None:
 		s.refused[full]++
+		s.toRetry++
 		window.Refuse(a, p.now)
 	case s.stuck:
 		p.ending[p.now+1700*ms] = append(p.ending[p.now+1700*ms], j)
@@ -92,6 +105,7 @@ func (p *plant) offer(s *source) {
 		p.ending[p.now] = append(p.ending[p.now], j)
 	default:
 		p.queue = append(p.queue, j)
+		s.underWay++
 	}
 }
 
@@ -104,6 +118,7 @@ func (p *plant) end(j job) {
 		j.window.Leave(j.seat, p.now, Answer{})
 	default:
 		j.window.Leave(j.seat, p.now, Answer{p.trip, p.strain})
+		j.from.underWay--
 	}
 	j.from.answered++
 	j.from.waits = append(j.from.waits, p.now-j.began)
@@ -132,40 +147,6 @@ func TestOverloadKeepsThePlantBusyAndItsQueueShort(t *testing.T) {
 			p.run(time.Second, s)
 			s.expect(t, s.offered, trip)
 		}
-	}
-}
-
-func TestWhatAFloodLetsInIsQuick(t *testing.T) {
-	for _, capacity := range []int{5, 20, 200} {
-		p, s := newPlant(capacity, 60*ms), &source{rate: capacity * 6 / 10}
-		p.run(2*time.Second, s)
-		s.rate = 2 * capacity
-		p.run(4*time.Second, s)
-		p.run(10*time.Second, s)
-		if s.expect(t, 9900*capacity, p.trip+2*floodDelay); !p.shards[0].Flooded() {
-			t.Error("calls may still wait for a seat")
-		}
-		s.rate = capacity * 95 / 100
-		p.run(time.Second, s)
-		p.run(time.Second, s)
-		if s.expect(t, s.offered, p.trip); p.shards[0].Flooded() {
-			t.Error("the flood outlasts its load")
-		}
-	}
-}
-
-// Machines that add more than floodDelay to every answer must not be left idle, in a flood or after it.
-func TestAShortQueueCostsLittleThroughput(t *testing.T) {
-	for _, c := range []struct{ rate, least int }{{21, 20}, {25, 17}, {60, 13}} {
-		p, s := newPlant(20, 60*ms), &source{rate: c.rate}
-		p.lag = 120 * ms
-		p.run(4*time.Second, s)
-		p.run(30*time.Second, s)
-		s.expect(t, 29_500*c.least, time.Second)
-		s.rate = 19
-		p.run(2*time.Second, s)
-		p.run(time.Second, s)
-		s.expect(t, s.offered, time.Second)
 	}
 }
 

@@ -164,8 +164,8 @@ func (b *Backlog) Bulk(now time.Duration) bool {
 // SeatedInBulk reports whether its calls must leave part of a window to others.
 func (b *Backlog) SeatedInBulk(now time.Duration) bool { return b.Deep || b.Bulk(now) }
 
-// lag returns how far the connection is behind live traffic.
-func (b *Backlog) lag() time.Duration {
+// Lag returns how far the connection is behind live traffic.
+func (b *Backlog) Lag() time.Duration {
 	if last := b.arrivals.Back(); last != nil && !b.Stream && !b.Waits && b.ragged == 0 {
 		return max(last.at-b.Arrived, 0)
 	}
@@ -175,7 +175,7 @@ func (b *Backlog) lag() time.Duration {
 // Overtime lengthens the turns of a connection that lags. It may carry thousands of callers, and
 // would otherwise get no more of a busy reactor than one that carries a single request.
 func (b *Backlog) Overtime(wrote bool) time.Duration {
-	lag := min(b.lag(), graceTime)
+	lag := min(b.Lag(), graceTime)
 	if wrote {
 		return lag / (graceTime / writersOvertime)
 	}
@@ -186,10 +186,12 @@ func (b *Backlog) Overtime(wrote bool) time.Duration {
 func (b *Backlog) Judge(full bool, now time.Duration) {
 	b.Deep = b.Deep || b.bytes >= ReadBytes
 	patience := StallTime
-	if full { // so it can learn no more
+	if b.Flooded {
+		patience = graceTime
+	} else if full { // so it can learn no more
 		patience = FloodTime
 	}
-	if b.lag() > patience {
+	if b.Lag() > patience {
 		b.Shed(now)
 	}
 	b.Stream = b.Stream || full && !b.Shedding(now)

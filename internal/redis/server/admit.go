@@ -18,9 +18,10 @@ var causePaused = []byte(call.Paused)
 // windows admit one shard's calls. These kinds wait for different things, so each has its own, and one for the process.
 type windows struct{ reads, coldReads, writes, bulkyWrites admission.Window }
 
-func newWindows(shards int, memory *budget.Budget) []windows {
+func newWindows(shards int, memory *budget.Budget, full func() bool) []windows {
 	process := func() *admission.ProcessWindow { return &admission.ProcessWindow{Room: memory.CallRoom} }
 	reads, coldReads, writes, bulkyWrites := process(), process(), process(), process()
+	writes.Full = full
 	all, slots := make([]windows, shards), topology.Slots/shards+1
 	for i := range all {
 		w := &all[i]
@@ -57,7 +58,7 @@ func (w *waiter) Wake() {
 // enter finds a call of some size a seat in its window, or else says what kept it out. A connection
 // that is shedding load waits for one only briefly, or to finish a request that has begun.
 func (c *conn) enter(window *admission.Window, k *call.Call, bytes int, begun bool) (seat admission.Seat, full admission.Limit) {
-	b, applicant := &c.input, admission.Applicant{Slot: k.Slot, Bytes: bytes, Bulk: c.yieldsSeats()}
+	b, applicant := &c.input, admission.Applicant{Slot: k.Slot, Bytes: bytes, Lag: c.input.Lag(), Bulk: c.yieldsSeats()}
 	b.Flooded = window.Flooded()
 	atOnce := b.Flooded && !applicant.Bulk && !c.has(library.Waits)
 	if full = admission.Backlog; c.resend() {
@@ -97,7 +98,7 @@ func (c *conn) enter(window *admission.Window, k *call.Call, bytes int, begun bo
 func (c *conn) refuseStale(s shape) {
 	k := &c.work.call
 	window := c.server.windowFor(k, k.Program.Size())
-	window.Refuse(admission.Applicant{Slot: k.Slot}, c.now)
+	window.Refuse(admission.Applicant{Slot: k.Slot, Lag: c.input.Lag()}, c.now)
 	c.input.Flooded = window.Flooded()
 	c.refuse(s, admission.Backlog.Cause())
 }
@@ -113,7 +114,7 @@ func (c *conn) awaitSeat(window *admission.Window, a admission.Applicant, full a
 		quiet := c.output.Places() == 0 && c.inBulk(a.Bytes)
 		a.Again = quiet && c.now-began >= quietTime && window.AnsweredAt() > began
 		if c.resend() && (a.Again || !w.listed.Swap(true)) {
-			a.Bulk = c.yieldsSeats()
+			a.Lag, a.Bulk = c.input.Lag(), c.yieldsSeats()
 			if seat, full = window.Enter(a, c.now); full == admission.None {
 				return seat, full
 			}

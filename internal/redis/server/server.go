@@ -89,6 +89,8 @@ type Options struct {
 	// Budget bounds what all connections buffer. Should replies to writes overrun it, their
 	// connections are cut.
 	Budget *budget.Budget
+	// ProcessorsFull, unless nil, reports that they have lately had no time to spare. It must not block.
+	ProcessorsFull func() bool
 	// KeptFiles, unless nil, counts the open files that the data has taken from clients' share.
 	KeptFiles *atomic.Int64
 	// Closed, unless empty, is the error with which all but operators are turned away.
@@ -209,7 +211,7 @@ func newServer(o Options, l limits) (*Server, error) {
 	s.keyspace.Cluster, s.keyspace.Do = o.Cluster, s.submitAll
 	s.turns.redirects.Patience, s.blocked.Patience = l.fetchTime, l.blindTime
 	s.scheduler, s.firstQueue = fiber.NewScheduler(o.Loop)
-	s.windows = newWindows(o.Cluster.MaxShards(), s.budget)
+	s.windows = newWindows(o.Cluster.MaxShards(), s.budget, o.ProcessorsFull)
 	if o.TLS != nil {
 		s.handshakes = handshake.NewTurns(o.TLS)
 	}

@@ -14,14 +14,20 @@ type Reading struct {
 // Read takes a reading of a process.
 func Read(fs procfs.FS, pid int) (r Reading) {
 	threads, _ := fs.AllThreads(pid)
+	if len(threads) == 0 {
+		return r
+	}
+	r = ReadMachine(fs, pid)
 	for _, thread := range threads {
 		s, _ := thread.Schedstat() // it may have just ended
 		r.ran += float64(s.RunningNanoseconds) / 1e9
 		r.waited += float64(s.WaitingNanoseconds) / 1e9
 	}
-	if len(threads) == 0 {
-		return r
-	}
+	return r
+}
+
+// ReadMachine takes a cheaper one, which will do for TakenSince.
+func ReadMachine(fs procfs.FS, pid int) (r Reading) {
 	stat, _ := fs.Stat()
 	process, _ := fs.Proc(pid)
 	status, _ := process.NewStatus()

@@ -205,6 +205,39 @@ func TestAResumedTaskGoesFirstButNotTwiceInARow(t *testing.T) {
 	}
 }
 
+func TestTasksThatGiveWayWaitBehindOthersButAreNotStarved(t *testing.T) {
+	s := start(t)
+	turns, writers := make(chan string, 100), make([]*Task, 50)
+	for i := range writers {
+		writers[i] = s.NewTask(func() {
+			writers[i].GiveWay()
+			turns <- "writer"
+		})
+		writers[i].Start()
+		<-turns
+	}
+	var done atomic.Bool
+	defer done.Store(true)
+	var reader *Task
+	reader = s.NewTask(func() {
+		for turns <- "reader"; !done.Load(); {
+			reader.Yield()
+		}
+	})
+	s.queues[0].loop.Post(func() {
+		for _, writer := range writers {
+			writer.Wake()
+		}
+		reader.Start()
+	})
+	if first := <-turns; first != "reader" {
+		t.Errorf("a %s went first", first)
+	}
+	for range writers {
+		<-turns
+	}
+}
+
 // Each task outlasts a usual pass.
 func TestTasksThatKeepBeingLeftBehindGetLongerPasses(t *testing.T) {
 	const tasks = 200

@@ -16,6 +16,17 @@ const idleCoroutines = 256
 // and each holds a stack and buffers until then.
 const waitsPerPass = idleCoroutines / 4
 
+// While both kinds wait, tasks that give way get one part of the time, and the others get precedence parts.
+const precedence = 3
+
+// A line has the waiting tasks of one kind.
+type line struct {
+	ready   ring.Queue[*Task]
+	resumed ring.Queue[*Task] // go first
+}
+
+func (l *line) waiting() int { return l.ready.Len() + l.resumed.Len() }
+
 // A Queue has the tasks that wait for one reactor.
 type Queue struct {
 	loop      *poll.Loop
@@ -23,16 +34,17 @@ type Queue struct {
 	// Each pass from behindSince on has left some tasks to the next, as the last has if leftSome. Only the loop uses these.
 	behindSince time.Duration
 	leftSome    bool
-	spareLate   []*Task
+	// owed is how far the tasks that give way are short of their part. It is the loop's too.
+	owed      time.Duration
+	spareLate []*Task
 
-	mu       sync.Mutex
-	ready    ring.Queue[*Task]
-	resumed  ring.Queue[*Task] // go first
-	attended bool              // the reactor will look at them again in this pass
-	late     []*Task           // wait for RunLate
-	holding  bool              // so that is coming
-	idle     []*coroutine
-	closed   bool
+	mu               sync.Mutex
+	prior, givingWay line
+	attended         bool    // the reactor will look at them again in this pass
+	late             []*Task // wait for RunLate
+	holding          bool    // so that is coming
+	idle             []*coroutine
+	closed           bool
 }
 
 // NewQueue returns a queue whose Work the loop must call in each pass.
@@ -84,6 +96,11 @@ func (q *Queue) run(t *Task, began time.Duration) (ended time.Duration, beganToW
 	}
 	ended = poll.Now()
 	t.group.spent.Add(int64(ended - began))
+	if t.givesWay {
+		q.owed = max(q.owed-precedence*(ended-began), -longestPass)
+	} else {
+		q.owed = min(q.owed+ended-began, longestPass)
+	}
 	t.settle()
 	return ended, done == nil && !midway
 }
@@ -97,6 +114,9 @@ func (q *Queue) take(inTime bool) *Task {
 			q.loop.Wake()
 		}
 		return nil
+	}
+	if q.givingWay.waiting() == 0 || q.prior.waiting() == 0 { // so nothing is owed for time that nobody else wanted
+		q.owed = min(q.owed, -passTime)
 	}
 	t := q.next().Pop()
 	q.loadAhead()
@@ -113,34 +133,42 @@ func (q *Queue) lend(t *Task) {
 
 // loadAhead prefetches the next task's memory, and the task after that.
 func (q *Queue) loadAhead() {
-	line := q.next()
-	if next := line.Front(); next != nil {
+	tasks := q.next()
+	if next := tasks.Front(); next != nil {
 		for _, span := range (*next).memory {
 			span.Now()
 		}
 	}
-	if after := line.At(line.First() + 1); after != nil {
+	if after := tasks.At(tasks.First() + 1); after != nil {
 		prefetch.Now(*after)
 	}
 }
 
-func (q *Queue) waiting() int { return q.ready.Len() + q.resumed.Len() }
+func (q *Queue) waiting() int { return q.prior.waiting() + q.givingWay.waiting() }
 
-// next returns the line from which the next task comes.
+// next returns where the next task comes from.
 func (q *Queue) next() *ring.Queue[*Task] {
-	if q.resumed.Len() > 0 {
-		return &q.resumed
+	l := &q.prior
+	if l.waiting() == 0 || q.owed > 0 && q.givingWay.waiting() > 0 {
+		l = &q.givingWay
 	}
-	return &q.ready
+	if l.resumed.Len() > 0 {
+		return &l.resumed
+	}
+	return &l.ready
 }
 
 // add lets a task go first if it asks to, but never twice in a row.
 func (q *Queue) add(t *Task, first bool) {
+	l := &q.prior
+	if t.givesWay {
+		l = &q.givingWay
+	}
 	q.mu.Lock()
 	if t.wentFirst = first && !t.wentFirst; t.wentFirst {
-		q.resumed.Push(t)
+		l.resumed.Push(t)
 	} else {
-		q.ready.Push(t)
+		l.ready.Push(t)
 	}
 	unnoticed := q.waiting() == 1 && !q.attended
 	q.mu.Unlock()

@@ -26,6 +26,7 @@ type Task struct {
 	onLoop    bool
 	heavy     bool // the next turn is to be a worker's
 	wentFirst bool // when it last joined a queue
+	givesWay  bool
 	turnEnds  time.Duration
 }
 
@@ -64,6 +65,9 @@ func (t *Task) wake(first bool) {
 		t.group.queue.Load().add(t, first)
 	}
 }
+
+// GiveWay has the task wait behind those that have not called it, from now on. It still gets a share of the time.
+func (t *Task) GiveWay() { t.givesWay = true }
 
 // Suspend ends the turn, and returns in the next.
 func (t *Task) Suspend() { t.coroutine.yield(false) }

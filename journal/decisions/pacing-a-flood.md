@@ -1,0 +1,50 @@
+# Pacing a flood
+
+## The problem
+
+[Short queues](short-queues-in-a-flood.md) did not keep a flood's admitted requests quick. At twice the shop's burst, the p99s of the attempts that were answered were 193 ms for reads and 1,225 for writes, against aims of 20 and 120.
+
+- The nodes kept every core that they had busy. A region that was flooded backed off, and those with a smaller excess took what it left, behind their long queues.
+- A flood was measured against the best 400 ms ever answered, which any stall inflates. So even the saturated rate could pass for too great a loss, and the queue was lengthened again.
+- It was recognized only by refusals, and a connection refuses nothing for its first 900 ms behind.
+- A connection with thousands of reads stood in one line with hundreds that had one write each.
+
+The last three come from reading the code beside each round's counts, and were not tested apart.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Aim at a delay whenever it is exceeded | Rented machines add 25 ms at the peak and 65 in the burst with nothing refused. They would refuse for good. Not built. |
+| Climb toward the best ratio of rate to delay | Twelve nodes that share cores each have a twelfth of the effect, so all would climb to saturation. Not built. |
+| Shorten a window | An answer frees the seats that it has overtaken, so a window bounds only the quickest calls' delay. It counts in ticks of 10 ms, too. This was the design before. |
+| **A rate, lowered only while a queue stands on full processors** | Idle processors raise it again whatever the delay, so neither slow machines nor retries can hold it down. |
+
+It took four runs to get the rate right.
+
+| Version | What went wrong |
+|---|---|
+| Cut in any round over the aim | A spike of two or three rounds came about once a second. The pace ratcheted down to its floor, and served 0.84 of the load that passes. Only a queue that stands for three rounds now counts. |
+| Tell the excess by the answers | At the onset some nodes answered a fifth of their usual rate, and were not flooded for 1.3 s. It now goes by what is offered. |
+| Aim at 20 ms of delay | In the model, with 120 ms added to every answer and 5% too much load, it served 75% of capacity. The least delay lately seen is now taken off first. |
+| Any rise in rate may be a flood | The benchmark's preload passed for one. A loader that waits for its answers was only slowed before, and must not be refused. So calls must also keep outrunning the answers. A loader that widens its window quickly still can. |
+
+I also suspected that clients' retries kept the old design flooded for ever. The model did not bear that out.
+
+## Results
+
+`shop-flood.json` at 400,000 for 18 s, on twenty cores that other programs kept full at a lower priority. That host passed about 0.65 of this rate. Each row is one run, under one generator with eight workers. With its usual five, the generator was itself up to 300 ms late.
+
+| | Writes served, of the rate | Admitted reads; writes, p99 ms | Without the first 2 s |
+|---|--:|--:|--:|
+| Before | 1.23 | 188; 1,230 | 193; 1,225 |
+| The pace, and a line for connections that only read | 1.07 | 91; 974 | 18; 130 |
+
+All reads were served in both. So quick answers cost 13% of the writes.
+
+## What is left
+
+- **The onset.** A flood is recognized after 400 to 700 ms. The windows have let in about a second's writes by then, as they must to ride out a stall. In a flood of under two minutes, those are over 1% of all.
+- A flood of disks or links, beside idle processors, keeps the queue of 300 ms.
+- A pool whose connections both read and write gains nothing from the line.
+- Reads alone that exceed the processors still queue for a second, as a refusal costs as much as a read.
