@@ -15,6 +15,9 @@ const (
 	bidStagger = 700 * time.Millisecond
 	// phaseTimeout ends a takeover that has stopped making progress.
 	phaseTimeout = time.Second
+	// sealingTimeout takes its place while a cell that is in touch with enough others awaits their commits, or its own.
+	// To begin again would only have them make more.
+	sealingTimeout = 5 * phaseTimeout
 )
 
 type phase uint8
@@ -33,6 +36,7 @@ type takeover struct {
 	epoch    Epoch // zero while canvassing
 	deadline time.Duration
 	bidAt    time.Duration
+	sealedAt time.Duration // when it proposed its own seal
 
 	consents topology.RegionSet
 	promised Epoch    // the highest heard of
@@ -166,6 +170,9 @@ func (e *Replicator) advanceTakeover(t *track, now time.Duration) {
 	if reached := max(t.log.Final, t.intake.matched.Position); o.phase == adopting && reached > o.reached {
 		o.reached, o.deadline = reached, now+phaseTimeout
 	}
+	if storing := t.intake.proposedBytes > t.intake.lobby.bytes; o.phase == sealing && e.able(now) || o.phase == adopting && storing {
+		o.deadline = max(o.deadline, min(now+phaseTimeout, o.sealedAt+sealingTimeout))
+	}
 	overtaken := o.phase != canvassing && t.log.Promised > o.epoch
 	needless := o.phase == canvassing && (now < t.quietUntil || !o.planned && now < t.grant.until)
 	if now >= o.deadline || overtaken || needless || !e.active() || !e.Votes() { // a promise may have said that it is barred
@@ -178,7 +185,7 @@ func (e *Replicator) advanceTakeover(t *track, now time.Duration) {
 	case o.phase == canvassing && agreed && (!o.planned || o.consents.Has(t.log.Promised.Owner())):
 		e.logger.Debug("sealing the lane, to take it over")
 		o.phase, o.epoch = sealing, max(o.promised, t.log.Promised).Next(e.self)
-		o.consents, o.bidAt, o.deadline = 0, 0, now+phaseTimeout
+		o.consents, o.bidAt, o.sealedAt, o.deadline = 0, 0, now, now+phaseTimeout
 		e.env.Propose(&Seal{Lane: t.id, Epoch: o.epoch})
 	case o.phase == sealing && t.log.Promised < o.epoch:
 		// It asks nobody before its own seal is durable. Were it to forget an
