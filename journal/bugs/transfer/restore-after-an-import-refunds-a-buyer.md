@@ -18,6 +18,6 @@ A third model found that a carried counter can be stale. Format 6 does not count
 
 **Cost.** To replace another cluster's user takes `--break-sends` if they were imported, or have never had a send. An import from a source that has had a send needs the `admin` right in the cluster. A user who is new needs no flag, with or without `--replace`.
 
-**Tests.** `TestRestoringOneUserKeepsTheTotalOfTheirSends`, `TestAUserWhoseSendsHaveArrivedMayBeNewToACluster`, and `restore/other_cluster_restore_refunds_a_buyer.py`, also with `--first`. The later two have `TestAnImportFromHomesteadTakesWaitingSendsAndOnceIDs`, `restore/restore_refunds_a_buyer_without_keys.py` and `restore/killed_restore_of_a_new_user_cannot_be_finished.py`. The last three have `TestAnImportCountsAsASend`, the first of those tests, `restore/killed_restore_waives_the_test_of_sends.py`, `restore/import_from_v070_lets_a_restore_rob_a_seller.py` and `restore/second_import_keeps_an_old_counter.py`.
+**Tests.** `TestRestoringOneUserKeepsTheTotalOfTheirSends`, `TestAUserWhoseSendsHaveArrivedMayBeNewToACluster`, and `restore/other_cluster_restore_refunds_a_buyer.py`, also with `--first`. The later two have `TestAnImportFromHomesteadTakesWaitingSendsAndOnceIDs`, `restore/restore_refunds_a_buyer_without_keys.py` and `restore/killed_restore_of_a_new_user_cannot_be_finished.py`. The last three have `TestAnImportCountsAsASend`, the first of those tests, `restore/killed_restore_waives_the_test_of_sends.py` and `restore/second_import_keeps_an_old_counter.py`. A script that imported from v0.7.0 went when imports began to need format 7.
 
 **Since then,** [another cluster's backup only adds users](../../decisions/another-clusters-backup-only-adds.md). That has replaced the test for a new user, and has ended what was left.

@@ -1,4 +1,4 @@
-"""A cluster of v0.5.0 ($OLD) is backed up and upgraded. The upgrade is given up: the backup is restored, and v0.5.0 serves again, healthily.
+"""A cluster of v0.5.0 is backed up and upgraded. The upgrade is given up: the backup is restored, and v0.5.0 serves again, healthily.
 Later it is upgraded as upgrading.md says, on the folders that it last served from. The machines served later writes from other folders,
 but under another founding, so it must need no order, and lose nothing.  --control: no first upgrade."""
 from lib.real import *
