@@ -43,11 +43,12 @@ def main():
     parser.add_argument("--times", type=int, default=1, help="runs of each case")
     parser.add_argument("--cores", type=int, default=4, help="cores for each run; those in load/ are left out with fewer than 8")
     parser.add_argument("--skip-failing", action="store_true", help="leave out the scripts of failing.txt")
+    parser.add_argument("--quick", action="store_true", help="only the cases of quick.txt, which CI runs")
     options = parser.parse_args()
     if os.geteuid() != 0:
         sys.exit("The scripts make namespaces and mounts, which takes root.")
     failing = [c for c in cases() if {tuple(c), (c[0],)} & {tuple(words) for words in listed("failing.txt")}]
-    chosen = [c for c in cases() if re.search(options.pattern, " ".join(c)) and not (options.skip_failing and c in failing)]
+    chosen = [c for c in (listed("quick.txt") if options.quick else cases()) if re.search(options.pattern, " ".join(c)) and not (options.skip_failing and c in failing)]
     chosen = [c for c in chosen if options.cores >= 8 or not c[0].startswith("load/")]
     if not chosen:
         sys.exit(f"No case matches {options.pattern!r}.")
