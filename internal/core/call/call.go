@@ -10,6 +10,7 @@ import (
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/lane"
 	"github.com/homestead-db/homestead/internal/redis/command"
+	"github.com/homestead-db/homestead/internal/sys/prefetch"
 )
 
 // Timeout is how long a call may take before it ends as Refused or Unknown. It
@@ -163,6 +164,10 @@ type Call struct {
 	Cold bool
 	// Uncounted leaves a call that is no client's out of the counters.
 	Uncounted bool
+	// Ordered says that its caller keeps the stream's reads of the partition from TryRead and LookUp until it has ended.
+	Ordered bool
+	// Memory is what Done will use, for loading ahead. It may be left empty.
+	Memory [2]prefetch.Span
 	// Done is told of the result of a submitted call. It is called once, from
 	// any goroutine, and must not block.
 	Done func(*Call)

@@ -13,6 +13,7 @@ func (c *Cell) Expect(requests []*forward.Request) {
 	if s := c.leader.sequencers[lane.ID(c.self.Region)]; s != nil {
 		for _, r := range requests {
 			if !r.Kind.ForCell() {
+				c.forwarder.Expect(s.Ahead(), r)
 				s.Expect(&r.Request, r.Hash)
 			}
 		}

@@ -150,7 +150,7 @@ func (f forwarding) Send(home topology.Region, m *call.ForwardRequest) {
 	f.leader.Send(home, m)
 }
 
-func (f forwarding) Run(m *call.ForwardRequest, hash uint64, now time.Duration) bool {
+func (f forwarding) Run(m *call.ForwardRequest, hash uint64, header *partition.Header, now time.Duration) bool {
 	s := f.sequencer(m.Lane)
 	if s == nil || s.Tenure != m.Tenure {
 		return false // the lane will show that the tenure has ended
@@ -158,5 +158,5 @@ func (f forwarding) Run(m *call.ForwardRequest, hash uint64, now time.Duration) 
 	if m.Request.Kind == call.Write {
 		f.stopwatch.Ordered(m.Lane, m.Expiry.Time-call.CellTimeout)
 	}
-	return s.Run(m, hash, now)
+	return s.Run(m, hash, header, now)
 }

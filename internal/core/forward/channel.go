@@ -140,7 +140,7 @@ func (f *Forwarder) send(r *Request, owner topology.Region, now time.Duration) {
 			f.counters.Reads++
 		}
 		f.leader.Send(owner, f.messageFor(r, ch.oldest().sequence, true))
-	} else if ran := f.leader.Run(f.messageFor(r, 0, false), r.Hash, now); ran {
+	} else if ran := f.leader.Run(f.messageFor(r, 0, false), r.Hash, &f.header, now); ran {
 		return // and it may have ended
 	}
 	r.counted = true

@@ -84,7 +84,7 @@ func (f *Forwarder) advance(r *Request, now time.Duration) (held bool) {
 // that the local copy could answer, were it not behind.
 func (f *Forwarder) sendHome(r *Request, detour bool, now time.Duration) (held bool) {
 	header, ok := f.leader.Header(r, r.reads)
-	if !ok {
+	if f.header = header; !ok {
 		return f.loadMissed(r, f.leader.Missed())
 	}
 	logged := r.Kind.Changes() || r.prev != nil && r.prev.logged()

@@ -34,3 +34,10 @@ func Expect(batch *prefetch.Batch, requests []*Request) {
 	}
 	batch.Load()
 }
+
+// Expect adds to a batch what Submit will need for a request.
+func (f *Forwarder) Expect(batch *prefetch.Batch, r *Request) {
+	if r.hashStream(); len(f.streams.buckets) > 0 {
+		prefetch.Value(batch, f.streams.bucket(r))
+	}
+}

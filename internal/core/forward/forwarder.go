@@ -72,8 +72,8 @@ type Homes interface {
 	// Expiry is still on this node's clock.
 	Send(home topology.Region, m *call.ForwardRequest)
 	// Run is Send for a lane that this cell owns. The result comes to Ran, and Run
-	// reports whether it already has.
-	Run(m *call.ForwardRequest, hash uint64, now time.Duration) (ran bool)
+	// reports whether it already has. The header is what Copy has just given.
+	Run(m *call.ForwardRequest, hash uint64, header *partition.Header, now time.Duration) (ran bool)
 }
 
 // A Reading says whether a local read was answered, or why not.
@@ -134,6 +134,7 @@ type Forwarder struct {
 	lingering lingering
 
 	message  call.ForwardRequest // on its way to a home
+	header   partition.Header    // of its partition
 	counters Counters
 	ahead    prefetch.Batch
 }

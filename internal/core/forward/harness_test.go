@@ -82,7 +82,7 @@ func (r *rig) Clear(topology.Region, int, time.Duration) (flow.Verdict, string) 
 
 func (r *rig) Send(_ topology.Region, m *call.ForwardRequest) { r.sent = append(r.sent, *m) }
 
-func (r *rig) Run(m *call.ForwardRequest, _ uint64, _ time.Duration) bool {
+func (r *rig) Run(m *call.ForwardRequest, _ uint64, _ *partition.Header, _ time.Duration) bool {
 	r.sent = append(r.sent, *m)
 	return false
 }

@@ -28,12 +28,16 @@ func (s *streams) place(r *Request) **Request {
 	return link
 }
 
+func (r *Request) hashStream() {
+	const golden = 0x9E3779B97F4A7C15
+	r.streamHash = (r.Hash + uint64(r.Stream)*golden) * golden
+}
+
 func (s *streams) push(r *Request) {
 	if s.count >= len(s.buckets)/8 { // as each request that a chain leads through is a wait for memory
 		s.grow()
 	}
-	const golden = 0x9E3779B97F4A7C15
-	r.streamHash = (r.Hash + uint64(r.Stream)*golden) * golden
+	r.hashStream()
 	link := s.place(r)
 	if r.prev = *link; r.prev != nil {
 		r.prev.next, r.chain = r, r.prev.chain

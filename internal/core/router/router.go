@@ -103,7 +103,7 @@ func (r *Router) TryRead(c *call.Call) bool {
 func (r *Router) Prepare(c *call.Call) *forward.Request {
 	s, request := r.shardOf(c), newRequest(c)
 	request.Deadline = s.env.Now() - c.Waited + call.CellTimeout
-	r.busy.add(c.Stream, request.Hash, 1)
+	r.busy.add(c, request.Hash, 1)
 	return request
 }
 
@@ -131,7 +131,7 @@ func newRequest(c *call.Call) *forward.Request {
 // forget is done with the record of any call.
 func (r *Router) forget(request *forward.Request) *call.Call {
 	c := request.Call
-	r.busy.add(c.Stream, request.Hash, -1)
+	r.busy.add(c, request.Hash, -1)
 	*request = forward.Request{}
 	requests.Put(request)
 	return c
@@ -149,10 +149,12 @@ func (b *busyTable) counters(stream call.Stream, hash uint64) (ofStream, ofPair 
 	return &b.streams[mixed%uint64(len(b.streams))], &b.pairs[(mixed^hash>>8)%uint64(len(b.pairs))]
 }
 
-func (b *busyTable) add(stream call.Stream, hash uint64, delta int32) {
-	ofStream, ofPair := b.counters(stream, hash)
-	ofStream.Add(delta)
-	ofPair.Add(delta)
+func (b *busyTable) add(c *call.Call, hash uint64, delta int32) {
+	if !c.Ordered {
+		ofStream, ofPair := b.counters(c.Stream, hash)
+		ofStream.Add(delta)
+		ofPair.Add(delta)
+	}
 }
 
 func (b *busyTable) has(stream call.Stream, hash uint64) bool {

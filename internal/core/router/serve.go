@@ -31,7 +31,7 @@ func (r *Router) Intercept(shard topology.Shard, m *Dispatch, outcome *Outcome) 
 		return true
 	}
 	c.Result = call.Result{Reply: own}
-	r.busy.add(c.Stream, partition.Hash(c.Partition), 1)
+	r.busy.add(c, partition.Hash(c.Partition), 1)
 	return false
 }
 

@@ -4,6 +4,7 @@ import (
 	"github.com/homestead-db/homestead/internal/base/partition"
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/storage/store"
+	"github.com/homestead-db/homestead/internal/sys/prefetch"
 )
 
 // Expect notes what a call is likely to need, for LoadExpected. Run one by one with nothing loaded
@@ -15,6 +16,9 @@ func (s *Sequencer) Expect(r *call.Request, hash uint64) {
 	s.runner.Expect(&r.Program, r.Partition, hash, expect)
 	s.Policy.ExpectWrite(&s.ahead.Batch, hash)
 }
+
+// Ahead returns the batch that LoadExpected begins with.
+func (s *Sequencer) Ahead() *prefetch.Batch { return &s.ahead.Batch }
 
 // LoadExpected starts bringing that into the processor's cache.
 func (s *Sequencer) LoadExpected() { s.ahead.Load() }

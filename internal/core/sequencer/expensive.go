@@ -106,11 +106,11 @@ func (d *draft) stale(header *partition.Header) bool {
 }
 
 // runProgram puts a task's writes in the open transaction, and its reply in the result.
-func (s *Sequencer) runProgram(t *task, now time.Duration) (report command.Report) {
+func (s *Sequencer) runProgram(t *task, header *partition.Header, now time.Duration) (report command.Report) {
 	d := t.draft
 	if d == nil {
 		env := s.programEnv(t.Request, t.hash, now)
-		env.Brevity = command.Brief
+		env.Brevity, env.Unfenced = command.Brief, header.Fence == 0
 		s.result.Reply, report = s.runner.Run(&t.Request.Program, &s.tx, env, s.result.Reply)
 		return report
 	}

@@ -143,7 +143,7 @@ func (r *rig) request(kind call.Kind, text string) *call.ForwardRequest {
 // run gives the sequencer a message from its own cell.
 func (r *rig) run(m *call.ForwardRequest) {
 	m.ID.Number, r.local = uint64(len(r.local)), append(r.local, m.Request)
-	r.s.Run(m, partition.Hash(m.Request.Partition), r.now)
+	r.s.Run(m, partition.Hash(m.Request.Partition), nil, r.now)
 }
 
 func (r *rig) write(text string) { r.run(r.request(call.Write, text)) }

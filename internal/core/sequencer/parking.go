@@ -34,14 +34,14 @@ type queue struct {
 }
 
 // take runs a task or parks it, and reports whether it is settled.
-func (s *Sequencer) take(t *task, now time.Duration) bool {
+func (s *Sequencer) take(t *task, applied *partition.Header, now time.Duration) bool {
 	if t.Request.Kind == call.StrongRead {
 		t.readIndex = s.Log.NextReadIndex()
 	}
 	t.bytes, t.hauled = t.Request.Program.Size(), s.parked.hauls[t.Request.Stream].bytes
 	q := s.parked.queues[t.hash]
 	if q == nil {
-		status := s.run(t, now)
+		status := s.run(t, applied, now)
 		if status == settled || status == ignored {
 			return status == settled
 		}
@@ -207,7 +207,7 @@ func (s *Sequencer) retry(q *queue, t *task, now time.Duration) (done bool) {
 		return true
 	}
 	stream := t.Request.Stream // whose memory is its caller's again once it is settled
-	status := s.run(t, now)
+	status := s.run(t, nil, now)
 	if status == settled && t.draft != nil {
 		s.parked.hauls.add(stream, len(t.draft.reply), now)
 	}

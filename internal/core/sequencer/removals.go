@@ -32,24 +32,24 @@ type removals struct {
 }
 
 type removalAge struct {
-	entries  map[removal]lane.Position // the last in which each happened
-	arrivals map[uint64]arrival        // by the partition's hash
+	entries  [removalKinds]map[uint64]lane.Position // the last in which each happened, by the hash
+	arrivals map[uint64]arrival                     // by the partition's hash
 	last     lane.Position
-	count    int // of the entries, but for partitionLostKey, which repeats another
 }
 
-// A removal is something that an entry does to a key or a partition, by its hash.
-type removal struct {
-	kind removalKind
-	hash uint64
+// size leaves out partitionLostKey, which repeats another.
+func (a *removalAge) size() int {
+	return len(a.entries[keyRemoved]) + len(a.entries[partitionLeft]) + len(a.arrivals)
 }
 
+// A removalKind is something that an entry does to a key or a partition.
 type removalKind uint8
 
 const (
 	keyRemoved removalKind = iota
 	partitionLostKey
 	partitionLeft
+	removalKinds
 )
 
 // An arrival is a handoff to the lane, which was applied when that had entries up to head.
@@ -59,11 +59,11 @@ type arrival struct {
 }
 
 func (r *removals) current() *removalAge {
-	if age := &r.ages[0]; age.count+len(age.arrivals) >= ageRemovals {
+	if r.ages[0].size() >= ageRemovals {
 		r.turn()
 	}
-	if r.ages[0].entries == nil {
-		r.ages[0] = removalAge{entries: make(map[removal]lane.Position), arrivals: make(map[uint64]arrival)}
+	if r.ages[0].arrivals == nil {
+		r.ages[0] = removalAge{entries: [...]map[uint64]lane.Position{{}, {}, {}}, arrivals: make(map[uint64]arrival)}
 	}
 	return &r.ages[0]
 }
@@ -81,15 +81,12 @@ func (r *removals) tick(now time.Duration) {
 
 func (r *removals) note(kind removalKind, hash uint64, at lane.Position) {
 	age := r.current()
-	if kind != partitionLostKey && age.entries[removal{kind, hash}] == 0 {
-		age.count++
-	}
-	age.entries[removal{kind, hash}], age.last = at, at
+	age.entries[kind][hash], age.last = at, at
 }
 
 // latest returns the last entry in which something is remembered to have happened, or zero.
 func (r *removals) latest(kind removalKind, hash uint64) lane.Position {
-	return max(r.ages[0].entries[removal{kind, hash}], r.ages[1].entries[removal{kind, hash}])
+	return max(r.ages[0].entries[kind][hash], r.ages[1].entries[kind][hash])
 }
 
 // arrival returns a partition's last, or the zero value. All that has followed one is remembered too.

@@ -144,7 +144,7 @@ func TestWatchOfAMissingKeyFollowsItsPartition(t *testing.T) {
 				for _, text := range []string{"SET " + watchedKey + " 1", "DEL " + watchedKey} {
 					m := home.request(call.Write, text)
 					m.Moves = moves
-					home.s.Run(m, partition.Hash(name), home.now)
+					home.s.Run(m, partition.Hash(name), nil, home.now)
 				}
 			}
 			if home.passes(w, moves, "GET "+watchedKey) != (moves < flickerAt) {

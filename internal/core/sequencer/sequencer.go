@@ -167,13 +167,14 @@ func New(cfg Config) *Sequencer {
 
 // Run takes a call from this cell, and keeps nothing of it. It reports whether Local has
 // had the result. If not, the call is parked, or the lane will show that its partition has left.
-func (s *Sequencer) Run(m *call.ForwardRequest, hash uint64, now time.Duration) (ran bool) {
-	return s.take(&task{ForwardRequest: *m, from: s.Region, hash: hash, deadline: m.Expiry.Time}, now)
+// The header, unless nil, is the partition's in the applied data.
+func (s *Sequencer) Run(m *call.ForwardRequest, hash uint64, header *partition.Header, now time.Duration) (ran bool) {
+	return s.take(&task{ForwardRequest: *m, from: s.Region, hash: hash, deadline: m.Expiry.Time}, header, now)
 }
 
 // Receive takes a call from another region, unless it is early: one before it in its channel has yet to come.
 func (s *Sequencer) Receive(from topology.Region, m *call.ForwardRequest) (early bool) {
-	return s.inSequence(from, m, func(t *task, now time.Duration) { s.take(t, now) })
+	return s.inSequence(from, m, func(t *task, now time.Duration) { s.take(t, nil, now) })
 }
 
 // Decline is Receive for a call that must not run, as later ones of its connection may have. Its sender learns that it never will.

@@ -49,9 +49,11 @@ const (
 
 // heedFence reports whether a program must not run.
 func (r *Runner) heedFence(p *Program) (barred bool) {
-	if stored, found := r.tx.Get(store.Headers, r.env.Partition); found {
-		header, _ := partition.DecodeHeader(stored) // the caller has read it too, and reports any error
-		r.report.Fence = header.Fence
+	if !r.env.Unfenced {
+		if stored, found := r.tx.Get(store.Headers, r.env.Partition); found {
+			header, _ := partition.DecodeHeader(stored) // the caller has read it too, and reports any error
+			r.report.Fence = header.Fence
+		}
 	}
 	switch {
 	case r.report.Fence == 0 && (!r.env.Fenced || outsideFence(r.env.Partition)):

@@ -12,6 +12,7 @@ import (
 	"slices"
 
 	"github.com/homestead-db/homestead/internal/base/wire"
+	"github.com/homestead-db/homestead/internal/sys/prefetch"
 )
 
 // Mode says how a program's commands combine.
@@ -106,13 +107,19 @@ type Buffer struct {
 
 // Room is memory for a typical program, which its owner can keep among its own fields.
 type Room struct {
-	commands [2][][]byte
-	words    [8][]byte
+	commands [4][][]byte
+	words    [12][]byte
 	text     [160]byte
 }
 
 // Buffer returns one that uses the room for as long as programs fit.
 func (r *Room) Buffer() Buffer { return Buffer{r.text[:0], r.words[:0], r.commands[:0]} }
+
+// Expect starts loading the memory that a typical copy will take.
+func (b *Buffer) Expect() {
+	const typicalBytes = 320
+	prefetch.SpanOfSlice(b.text[:min(cap(b.text), typicalBytes)]).Now()
+}
 
 // Copy returns a copy of p, which lasts until the next.
 func (b *Buffer) Copy(p *Program) Program {

@@ -2,6 +2,7 @@ package command
 
 import (
 	"cmp"
+	"encoding/binary"
 	"slices"
 	"strings"
 )
@@ -147,9 +148,10 @@ func All() []*Spec { return all }
 
 // Lookup finds a command by its name in any case, or returns nil.
 func Lookup(name []byte) *Spec {
-	for i := nameHash(name); index[i] != nil; i = (i + 1) % len(index) {
-		if is(name, index[i].Name) {
-			return index[i]
+	key := keyOf(name)
+	for i := key.home(); index[i].spec != nil; i = (i + 1) % len(index) {
+		if e := &index[i]; e.key == key && (len(name) <= keyBytes || is(name, e.spec.Name)) {
+			return e.spec
 		}
 	}
 	return nil
@@ -164,7 +166,10 @@ var (
 	all []*Spec
 	// index is an open-addressed hash table. Unlike a map, it needs no
 	// lower-case copy of the name.
-	index       [1024]*Spec
+	index [512]struct {
+		key  nameKey
+		spec *Spec
+	}
 	unsupported []string
 )
 
@@ -179,11 +184,12 @@ func init() {
 			if all = append(all, spec); len(all) > MaxCommands {
 				panic("Spec.Index is too narrow")
 			}
-			i := nameHash([]byte(spec.Name))
-			for index[i] != nil {
+			key := keyOf([]byte(spec.Name))
+			i := key.home()
+			for index[i].spec != nil {
 				i = (i + 1) % len(index)
 			}
-			index[i] = spec
+			index[i].key, index[i].spec = key, spec
 		}
 	}
 	slices.SortFunc(all, func(a, b *Spec) int { return cmp.Compare(a.Name, b.Name) })
@@ -192,15 +198,34 @@ func init() {
 	}
 }
 
-func nameHash(name []byte) int {
-	var h uint32
-	for _, b := range name[:min(len(name), 32)] {
-		h = h*31 + uint32(b|0x20)
-	}
-	return int(h % uint32(len(index)))
+// A nameKey has a name's length, and its first and last few bytes in lower case. Those are all of one of up to keyBytes.
+type nameKey struct {
+	letters uint64
+	length  int
 }
 
-// is reports whether word is the lower-case keyword, ignoring ASCII case.
+const keyBytes = 8
+
+func keyOf(name []byte) nameKey {
+	var x uint64
+	switch n := len(name); {
+	case n >= keyBytes/2:
+		x = uint64(binary.LittleEndian.Uint32(name)) | uint64(binary.LittleEndian.Uint32(name[n-keyBytes/2:]))<<32
+	case n > 0:
+		x = uint64(name[0]) | uint64(name[n/2])<<8 | uint64(name[n-1])<<16
+	}
+	// Each sum has the top bit of a byte set if that is at least some letter.
+	const each = 0x0101010101010101
+	low := x & (0x7f * each)
+	capitals := (low + (0x80-'A')*each) &^ (low + (0x80-'Z'-1)*each) &^ x & (0x80 * each)
+	return nameKey{x | capitals>>2, len(name)}
+}
+
+func (k nameKey) home() int { return int(k.letters * 0x9e3779b97f4a7c15 >> 48 % uint64(len(index))) }
+
+// Is reports whether word is the lower-case keyword, ignoring ASCII case.
+func Is(word []byte, keyword string) bool { return is(word, keyword) }
+
 func is(word []byte, keyword string) bool {
 	if len(word) != len(keyword) {
 		return false

@@ -28,6 +28,7 @@ type batch struct {
 	lookups  call.Lookups
 	passed   passedReads
 	void     call.SlotSet
+	cleared  bool // the connection may answer plain reads, and has done nothing else since that was checked
 	runner   command.Runner
 	sessions []*openSession // with spare ones beyond its length
 	// behind is the input that was read with the request in hand, and follows it.
@@ -74,8 +75,10 @@ func (c *conn) runBatch(buf []byte) (size int) {
 		size += r.size
 		b.behind = buf[size:]
 		if c.count(r.size); r.spec == nil || !c.readPlain(r) {
+			b.cleared = false
 			c.run(r.args)
 		} else if w.untimed++; len(w.out) >= flushBytes || i == len(b.requests)-1 {
+			b.cleared = false
 			c.throttle()
 		}
 	}
@@ -114,6 +117,11 @@ func (c *conn) expect(r *request) (settings bool) {
 		spec = command.Lookup(args[0])
 	} else if spec != nil && spec.Flags&command.Connection != 0 {
 		return true
+	}
+	if spec != nil && len(r.args) > 1 && (spec.Flags&command.Write != 0 || o.once != nil) && len(r.args[1]) <= command.MaxKeyBytes {
+		slot := partition.Slot(partition.Of(r.args[1]))
+		c.server.windows[c.server.options.Cluster.ShardOf(slot)].writes.Memory(slot).Now()
+		return false
 	}
 	if spec == nil || spec.Flags&command.Write != 0 || spec.FirstKey != 1 || len(args) < 2 || len(args[1]) > command.MaxKeyBytes {
 		return false
@@ -166,7 +174,10 @@ func (c *conn) lookUp(requests []request) {
 // readPlain answers a request without a call, unless it needs any of what dispatch does.
 func (c *conn) readPlain(r *request) bool {
 	w, key, spec := c.work, &r.key, r.spec
-	if w.batch.void.Has(key.Slot) || c.tx != nil || c.wouldCache || c.right < access.Read && r.session == nil || c.leaveLobby != nil || c.expired() != nil || c.settles() {
+	if b := w.batch; !b.cleared {
+		b.cleared = c.tx == nil && !c.wouldCache && c.leaveLobby == nil && c.expired() == nil && !c.settles()
+	}
+	if !w.batch.cleared || w.batch.void.Has(key.Slot) || c.right < access.Read && r.session == nil {
 		return false
 	}
 	if keys := c.user.Keys; keys != nil && (!keys.Allow(key.Key) || !keys.Allow(r.args[1])) || c.routing != nil && !c.belongsHere(key.Slot) {
@@ -214,5 +225,5 @@ func (b *batch) reset() {
 	clear(b.words)
 	b.lookups.Reset()
 	b.passed.reset()
-	b.requests, b.words, b.sessions, b.behind = b.requests[:0], b.words[:0], b.sessions[:0], nil
+	b.requests, b.words, b.sessions, b.behind, b.cleared = b.requests[:0], b.words[:0], b.sessions[:0], nil, false
 }

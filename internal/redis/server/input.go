@@ -46,6 +46,8 @@ type workspace struct {
 	keys     [][]byte
 	reply    []byte
 
+	pendings [2]*pending // for its next calls
+
 	tally activity.Tally
 }
 

@@ -148,7 +148,7 @@ func (c *conn) belongsHere(slot topology.Slot) bool {
 	_, shard := c.shardLayout(slot)
 	return shard.PrimaryOf(slot).Node == c.server.options.Self.ID && !c.awaitsOthers(slot, shard) && c.now >= c.routing.strictUntil &&
 		c.routing.sentTo == "" && !c.routing.skipped.Has(c.routing.begunBytes) &&
-		(!c.server.turns.redirects.HasCopy(slot) || !c.has(library.SendsUnawaited))
+		(!c.has(library.SendsUnawaited) || !c.server.turns.redirects.HasCopy(slot))
 }
 
 func (c *conn) isPrimary(slot topology.Slot) bool {

@@ -11,6 +11,8 @@ import (
 const (
 	// wordBytes is the least that is worth copying.
 	wordBytes = 8
+	// blockBytes are compared at once.
+	blockBytes = 64
 	// After firstSearch bytes that are new, and each time that they have grown fourfold, the next
 	// word is searched for, unless less than searchBytes are left that may be found.
 	firstSearch = 16
@@ -58,6 +60,9 @@ func hasAt(b []byte, at int, word []byte) bool {
 // commonBytes returns the length of a common prefix.
 func commonBytes(a, b []byte) (n int) {
 	end := min(len(a), len(b))
+	for n+blockBytes <= end && sameBlock(a[n:], b[n:]) {
+		n += blockBytes
+	}
 	for ; n+wordBytes <= end; n += wordBytes {
 		if differ := binary.LittleEndian.Uint64(a[n:]) ^ binary.LittleEndian.Uint64(b[n:]); differ != 0 {
 			return n + bits.TrailingZeros64(differ)/8
@@ -71,8 +76,13 @@ func commonBytes(a, b []byte) (n int) {
 
 // commonEnding returns the length of a common suffix, in whole words.
 func commonEnding(a, b []byte) (n int) {
+	for n+blockBytes <= min(len(a), len(b)) && sameBlock(a[len(a)-n-blockBytes:], b[len(b)-n-blockBytes:]) {
+		n += blockBytes
+	}
 	for n+wordBytes <= len(b) && hasAt(a, len(a)-n-wordBytes, b[len(b)-n-wordBytes:]) {
 		n += wordBytes
 	}
 	return n
 }
+
+func sameBlock(a, b []byte) bool { return bytes.Equal(a[:blockBytes], b[:blockBytes]) }

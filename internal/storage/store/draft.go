@@ -20,7 +20,9 @@ func (p *Pending) Fork(slot topology.Slot) Fork {
 			own.push(*w)
 		}
 	}
-	own.committed = own.writes.End()
+	if own.committed = own.writes.End(); own.writes.Len() > 0 {
+		p.memory = arena{} // as the fork may outlast those writes
+	}
 	return Fork{own, slot}
 }
 

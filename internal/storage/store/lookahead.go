@@ -22,6 +22,7 @@ type expectedRecord struct {
 	bytes int
 	// fallback says that it is needed only if the one before it is missing.
 	fallback bool
+	guess    table.Ref
 }
 
 // Expect notes a key that a transaction on p is about to read or write.
@@ -29,14 +30,17 @@ func (p *Pending) Expect(l *Lookahead, number topology.Slot, space Space, key []
 	s, b := p.shard.slot(number), &p.shard.store.budget
 	if n := len(l.expected); n == 0 || l.expected[n-1].slot != s {
 		prefetch.Value(&l.Batch, s)
+		prefetch.Value(&l.Batch, &p.latest[number%slotClasses])
 	}
 	name := b.name(space, key)
 	l.add(s, name.Hash, patchAheadBytes)
-	prefetch.Value(&l.Batch, p.bucket(pendingHash(number, name)))
+	if space != Headers { // which are seldom written
+		prefetch.Value(&l.Batch, p.bucket(pendingHash(number, name)))
+	}
 	switch space {
 	case Records:
-		l.expected = append(l.expected, expectedRecord{s, name.Beside(byte(History)).Hash, patchAheadBytes, true},
-			expectedRecord{s, b.name(lists, groupOf(key)).Hash, 2 * prefetch.LineBytes, true})
+		l.expected = append(l.expected, expectedRecord{s, name.Beside(byte(History)).Hash, patchAheadBytes, true, 0},
+			expectedRecord{s, b.name(lists, groupOf(key)).Hash, 2 * prefetch.LineBytes, true, 0})
 	case Outcomes:
 		p.key = appendEntryKey(p.key[:0], number, key)
 		p.shard.outcomes.Load().Expect(&l.Batch, p.key)
@@ -59,10 +63,17 @@ func (l *Lookahead) Load() {
 	}
 	l.Batch.Load()
 	found := false
-	for _, e := range l.expected {
-		if !e.fallback || !found {
+	for i := range l.expected {
+		if e := &l.expected[i]; !e.fallback || !found {
 			e.slot.Read(&reader)
-			found = reader.ExpectRecord(&l.Batch, e.hash, e.bytes)
+			e.guess = reader.ExpectRecord(&l.Batch, e.hash)
+			found = e.guess != 0
+		}
+	}
+	l.Batch.Load()
+	for i := range l.expected {
+		if e := &l.expected[i]; e.guess != 0 {
+			e.guess.ExpectRest(&l.Batch, e.bytes)
 		}
 	}
 	l.Batch.Load()

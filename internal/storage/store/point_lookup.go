@@ -19,7 +19,9 @@ type PointLookup struct {
 	name, key table.Name // the key is zero if only the header is wanted
 	listHash  uint64
 	wanted    bool // or else it only warms the processor's cache
-	unlisted  bool // the key is missing, unless its list has it
+	// These are false if the index is seen to lack the header, the key in Records, and the key in History.
+	hasHeader, isHot, isOld bool
+	unlisted                bool // the key is missing, unless its list has it
 }
 
 // Glances are taken together, by any goroutine. They take no lock and wait for none.
@@ -53,7 +55,7 @@ func (gs *Glances) Reset() {
 }
 
 // glanceAheadBytes of a record are loaded before it is copied out. The processor sees to the rest.
-const glanceAheadBytes = 1 << 10
+const glanceAheadBytes = 2 << 10
 
 // Take fills in the glances. Those of one slot see it at the same moment, or not at all. It appends
 // what they find to buf, but for large values, which never change.
@@ -72,33 +74,38 @@ func (gs *Glances) Take(buf []byte) []byte {
 	batch.Load()
 	for i := range all {
 		g := &all[i]
-		if g.reader.ExpectRecord(batch, g.name.Hash, glanceAheadBytes); g.key.Hash != 0 && !g.reader.ExpectRecord(batch, g.key.Hash, glanceAheadBytes) {
-			g.reader.ExpectRecord(batch, g.key.Beside(byte(History)).Hash, glanceAheadBytes)
+		if g.hasHeader = g.reader.ExpectRecord(batch, g.name.Hash) != 0; g.key.Hash != 0 {
+			g.isHot = g.reader.ExpectRecord(batch, g.key.Hash) != 0
+			g.isOld = g.isHot || g.reader.ExpectRecord(batch, g.key.Beside(byte(History)).Hash) != 0
 		}
+	}
+	batch.Load()
+	for i := range all {
+		g := &all[i]
+		if g.find(); g.unlisted {
+			g.listHash = g.bank.store.budget.name(lists, groupOf(g.key.Key)).Hash
+			g.reader.ExpectPlace(batch, g.listHash)
+		}
+		batch.Bytes(g.Value[:min(len(g.Value), glanceAheadBytes)])
 	}
 	batch.Load()
 	if buf == nil {
 		buf = []byte{} // so that an empty value is not nil
 	}
 	for i := range all {
-		if g := &all[i]; g.wanted {
-			if buf = g.take(buf); g.unlisted {
-				g.listHash = g.bank.store.budget.name(lists, groupOf(g.key.Key)).Hash
-				g.reader.ExpectPlace(batch, g.listHash)
-			}
+		g := &all[i]
+		if g.Known = g.Known && g.wanted; g.Known || g.unlisted {
+			buf = g.copyOut(buf)
 		}
-	}
-	batch.Load()
-	for i := range all {
-		if g := &all[i]; g.unlisted {
-			g.reader.ExpectRecord(batch, g.listHash, 2*prefetch.LineBytes)
+		if g.unlisted {
+			g.reader.ExpectRecord(batch, g.listHash)
 		}
 	}
 	batch.Load()
 	for i := range all {
 		g := &all[i]
 		if g.unlisted {
-			g.Known = g.absentFromList()
+			g.Known = g.wanted && g.absentFromList()
 		}
 		if g.Known = g.Known && g.reader.Valid(); !g.Known {
 			g.Header, g.Value = nil, nil
@@ -116,24 +123,32 @@ func (g *PointLookup) AwaitHeader() (header []byte, known bool) {
 	g.slot.Lock()
 	defer g.slot.Unlock()
 	g.slot.Read(&g.reader)
-	g.take([]byte{})
+	g.hasHeader = true
+	g.find()
+	g.copyOut([]byte{})
 	return g.Header, g.Known
 }
 
-func (g *PointLookup) take(buf []byte) []byte {
-	header, known := g.settled(g.name)
-	if g.Header, buf = copyOut(buf, header); g.key.Hash != 0 {
-		value, hotKnown := g.settled(g.key)
+// find leaves the header and the value where they lie.
+func (g *PointLookup) find() {
+	header, known := g.settled(g.name, g.hasHeader)
+	if g.Header = header; g.key.Hash != 0 {
+		value, hotKnown := g.settled(g.key, g.isHot)
 		if value == nil {
-			old, oldKnown := g.settled(g.key.Beside(byte(History))) // which has no patches
+			old, oldKnown := g.settled(g.key.Beside(byte(History)), g.isOld) // which has no patches
 			known = known && !g.slot.unindexed()
 			g.unlisted = known && hotKnown && !oldKnown
 			value, hotKnown = old, old != nil || hotKnown && oldKnown
 		}
-		g.Value, buf = copyOut(buf, value)
-		known = known && hotKnown && !Unfit(g.Value)
+		g.Value, known = value, known && hotKnown
 	}
 	g.Known = known
+}
+
+func (g *PointLookup) copyOut(buf []byte) []byte {
+	g.Header, buf = copyOut(buf, g.Header)
+	g.Value, buf = copyOut(buf, g.Value)
+	g.Known = g.Known && !Unfit(g.Value)
 	return buf
 }
 
@@ -146,8 +161,12 @@ func copyOut(buf, value []byte) (copied, grown []byte) {
 }
 
 // settled returns a name's value, if memory is enough to tell.
-func (g *PointLookup) settled(name table.Name) (value []byte, known bool) {
-	switch kind, value := g.reader.Get(name, true); operation(kind) {
+func (g *PointLookup) settled(name table.Name, indexed bool) (value []byte, known bool) {
+	var kind byte
+	if indexed {
+		kind, value = g.reader.Get(name, true)
+	}
+	switch operation(kind) {
 	case 0:
 		return nil, g.slot.complete().has(Space(name.Space()))
 	case opPut:

@@ -320,13 +320,23 @@ func (r *Reader) ExpectPlace(batch *prefetch.Batch, hash uint64) {
 	}
 }
 
-// ExpectRecord adds the second, which is up to so many bytes of the record. It reports whether there seems to be one.
-func (r *Reader) ExpectRecord(batch *prefetch.Batch, hash uint64, bytes int) bool {
+// ExpectRecord adds the second, which is the start of the record. It returns a Guess.
+func (r *Reader) ExpectRecord(batch *prefetch.Batch, hash uint64) Ref {
 	ref := r.Guess(hash)
 	if ref != 0 {
-		ref.Expect(batch, bytes)
+		batch.Bytes(ref.first(startBytes))
 	}
-	return ref != 0
+	return ref
+}
+
+// startBytes of a block have most names.
+const startBytes = 48
+
+// ExpectRest adds the third, which is the rest of that record up to so many bytes.
+func (r Ref) ExpectRest(batch *prefetch.Batch, bytes int) {
+	if _, _, end := Layout(r.bytes()); headerBytes+end > startBytes {
+		batch.Bytes(r.first(headerBytes + min(end, bytes))[startBytes:])
+	}
 }
 
 // Guess returns what is probably the record of a name with some hash, or zero. It is good only for Ref.Expect.

@@ -312,7 +312,9 @@ func BenchmarkTable(b *testing.B) {
 						}
 						batch.Load()
 						for _, name := range names {
-							reader.ExpectRecord(&batch, name.Hash, 1<<10)
+							if ref := reader.ExpectRecord(&batch, name.Hash); ref != 0 {
+								ref.ExpectRest(&batch, 1<<10)
+							}
 						}
 						batch.Load()
 						for _, name := range names {

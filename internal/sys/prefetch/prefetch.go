@@ -31,8 +31,19 @@ func SpanOf[T any](p *T) Span {
 	return Span{start, start + unsafe.Sizeof(*p)}
 }
 
+// SpanUpTo returns that of the fields of *p before one of them.
+func SpanUpTo[T, F any](p *T, field *F) Span {
+	return Span{uintptr(unsafe.Pointer(p)), uintptr(unsafe.Pointer(field))}
+}
+
+// SpanOfSlice returns that of the elements of s.
+func SpanOfSlice[T any](s []T) Span {
+	start := uintptr(unsafe.Pointer(unsafe.SliceData(s)))
+	return Span{start, start + uintptr(len(s))*unsafe.Sizeof(s[0])}
+}
+
 // SpanOfClosure returns that of what calling f reads first.
-func SpanOfClosure(f func()) Span { return SpanOf(*(**byte)(unsafe.Pointer(&f))) }
+func SpanOfClosure[F func() | func() bool](f F) Span { return SpanOf(*(**byte)(unsafe.Pointer(&f))) }
 
 // Now starts loading it.
 func (s Span) Now() {
@@ -66,6 +77,15 @@ func FromPool[T any](pool *sync.Pool) *T {
 	return value
 }
 
+// Spans adds those that are not empty.
+func (b *Batch) Spans(spans []Span) {
+	for _, s := range spans {
+		if s.start != s.end {
+			b.spans = append(b.spans, s)
+		}
+	}
+}
+
 // Bytes adds p to the batch.
 func (b *Batch) Bytes(p []byte) { Slice(b, p) }
 
@@ -73,8 +93,10 @@ func (b *Batch) add(p unsafe.Pointer, size uintptr) {
 	b.spans = append(b.spans, Span{uintptr(p), uintptr(p) + size})
 }
 
-// Load starts loading the batch, and empties it.
+// Load starts loading the batch, and empties it. A processor that is asked for hundreds of lines at once drops up to a
+// third of them. To ask again for one that it has costs a hundredth of a miss.
 func (b *Batch) Load() {
+	load(b.spans)
 	load(b.spans)
 	b.spans = b.spans[:0]
 }
