@@ -36,6 +36,8 @@ type codec struct {
 	stored []byte
 	text   *s2.Dict
 	codes  *huff0.Decoder
+	// era is its folder's when it was learnt, or zero if it was loaded.
+	era uint32
 
 	prepared sync.Once
 	encoder  encoder // without buffers

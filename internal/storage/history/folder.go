@@ -27,6 +27,7 @@ type Folder struct {
 	fs    vfs.FS
 	dir   string
 	codec atomic.Pointer[codec] // the last that was learnt or loaded
+	era   atomic.Uint32         // counts the times that those were forgotten
 
 	openRemote RemoteOpener // or nil
 
@@ -41,7 +42,10 @@ func NewFolder(fs vfs.FS, dir string) *Folder {
 }
 
 // ForgetDictionary has the next file learn its own. The last one is made of pieces of values, which may have been erased.
-func (d *Folder) ForgetDictionary() { d.codec.Store(nil) }
+func (d *Folder) ForgetDictionary() {
+	d.codec.Store(nil)
+	d.era.Add(1)
+}
 
 func (d *Folder) path(n Number) string { return d.fs.PathJoin(d.dir, n.Name()) }
 

@@ -158,6 +158,31 @@ func TestFilesShareACodecUntilTheirEntriesChange(t *testing.T) {
 	}
 }
 
+func TestACopyTakesItsEntriesDictionaryUnlessThatWasForgotten(t *testing.T) {
+	for _, forgotten := range []bool{false, true} {
+		random, folder := rand.New(rand.NewPCG(1, 2)), NewFolder(vfs.NewMem(), "/")
+		w := folder.NewWriter(nil, 1<<20, instant{})
+		var last written
+		for range 200 {
+			last.key, last.value = []byte("key"), text(random)
+			last.at = must(w.Add(last.key, last.value))
+		}
+		var batch Batch
+		from := must(w.Finish())[0]
+		if check(batch.Read(from, last.at)); forgotten {
+			folder.ForgetDictionary()
+		}
+		out := folder.NewWriter(nil, 1<<20, instant{})
+		at := must(out.Copy(&batch.Entries[0]))
+		to := must(out.Finish())[0]
+		if _, value, err := to.Read(at); err != nil || !bytes.Equal(value, last.value) || from.codec == nil || (to.codec == from.codec) == forgotten {
+			t.Errorf("forgotten: %v; the same dictionary: %v; %v", forgotten, to.codec == from.codec, err)
+		}
+		w.Close()
+		out.Close()
+	}
+}
+
 func TestSweepNeverPassesOverAnEntryInSilence(t *testing.T) {
 	fs := vfs.NewMem()
 	set, all := fill(fs, kinds["text"])

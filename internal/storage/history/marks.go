@@ -53,3 +53,28 @@ func (of *marked) next(offset int64) (start int64, found bool) {
 	}
 	return 0, false
 }
+
+// Sightings are the entries of a file that some pointer was seen to lead to, in a pass during which pointers may
+// change. None ever comes to lead to an entry that had lost its own, so one that was not seen is dead for good.
+type Sightings struct {
+	bytes  int64 // of the file, before the first pointer was read
+	starts []uint64
+}
+
+// NewSightings returns none so far.
+func NewSightings(e Extent) *Sightings {
+	return &Sightings{e.Bytes, make([]uint64, e.Bytes/minEntryBytes/64+1)}
+}
+
+// Note takes a pointer into the file.
+func (s *Sightings) Note(at Pointer) {
+	if bit := at.Offset() / minEntryBytes; at.Offset() < s.bytes {
+		s.starts[bit/64] |= 1 << (bit % 64)
+	}
+}
+
+// Dead is for after all pointers have been noted.
+func (s *Sightings) Dead(at Pointer) bool {
+	bit := at.Offset() / minEntryBytes
+	return at.Offset() < s.bytes && s.starts[bit/64]&(1<<(bit%64)) == 0
+}

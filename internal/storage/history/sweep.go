@@ -16,6 +16,8 @@ type Sweep struct {
 	Tally Tally
 	// Rescuing has VisitAll pass over damaged entries. It ends without an error where it cannot find the next.
 	Rescuing bool
+	// Dead, unless nil, has Next and Locate pass over some entries.
+	Dead func(Pointer) bool
 
 	file    *File
 	offset  int64 // of the buffer
@@ -95,6 +97,8 @@ func (s *Sweep) Next(f *File, offset int64) (Entry, error) {
 			offset = int64(directio.RoundUp(int(offset) + 1))
 		case end == 0 || offset+int64(end) > f.Bytes:
 			return Entry{}, at.damaged("is not where an entry starts")
+		case s.Dead != nil && s.Dead(at):
+			offset += int64(at.Length)
 		default:
 			if raw, err = s.read(f, offset, end); err != nil {
 				return Entry{}, err
@@ -122,11 +126,15 @@ func (s *Sweep) excuse(err error) error {
 	return err
 }
 
-// Locate visits the places of all a file's entries, and checks only their number.
+// Locate visits the places of all a file's entries, and checks their number. It verifies those that it passes over, as in another file of
+// that name all might seem dead.
 func (s *Sweep) Locate(f *File, visit func(at Pointer) error) error {
-	return s.each(f, 0, func(at Pointer, _ []byte) (bool, error) {
+	return s.each(f, 0, func(at Pointer, raw []byte) (bool, error) {
 		if at.Address == f.Dictionary.Address {
 			return true, nil
+		} else if s.Dead != nil && s.Dead(at) {
+			_, _, err := f.unwrap(at, raw)
+			return true, err
 		}
 		return true, visit(at)
 	})

@@ -42,9 +42,15 @@ type run struct {
 	group group
 }
 
-// Merge visits every entry of some files, live or dead, by group and then by age. The files come oldest first.
+// A Source is a file to merge. If Dead is not nil, it knows some of the entries that need no visit.
+type Source struct {
+	*history.File
+	Dead func(history.Pointer) bool
+}
+
+// Merge visits the other entries of some files, live or dead, by group and then by age. The files come oldest first.
 // It reads each twice, and calls interrupted meanwhile. Its memory does not depend on their size.
-func Merge(files []*history.File, pacer history.Pacer, interrupted func() error, visit Visitor) error {
+func Merge(files []Source, pacer history.Pacer, interrupted func() error, visit Visitor) error {
 	var all runs
 	for _, f := range files {
 		if err := all.find(f, pacer, interrupted); err != nil {
@@ -87,14 +93,14 @@ type runs []*run
 
 // find adds a file's runs. To miss the end of one would only leave some entries out of order, and decoding is most of
 // a merge's work. So it looks at one entry in a stride, and at the others only where that has gone backward.
-func (h *runs) find(f *history.File, pacer history.Pacer, interrupted func() error) error {
+func (h *runs) find(f Source, pacer history.Pacer, interrupted func() error) error {
 	const stride = 32
 	var r *run
 	var starts []history.Pointer
 	var unread error
-	sweep := history.Sweep{Pacer: pacer}
+	sweep := history.Sweep{Pacer: pacer, Dead: f.Dead}
 	groupAt := func(at history.Pointer) group {
-		key, _, err := sweep.Read(f, at)
+		key, _, err := sweep.Read(f.File, at)
 		unread = cmp.Or(unread, err)
 		return groupOf(key)
 	}
@@ -107,7 +113,7 @@ func (h *runs) find(f *history.File, pacer history.Pacer, interrupted func() err
 				g = groupAt(at)
 			}
 			if r == nil || g < r.group {
-				r = &run{file: f, next: at.Offset(), age: len(*h)}
+				r = &run{file: f.File, next: at.Offset(), age: len(*h), sweep: history.Sweep{Dead: f.Dead}}
 				*h = append(*h, r)
 			}
 			r.last, r.group, r.left = at.Offset(), g, r.left+1
@@ -115,7 +121,7 @@ func (h *runs) find(f *history.File, pacer history.Pacer, interrupted func() err
 		starts = starts[:0]
 		return cmp.Or(unread, interrupted())
 	}
-	err := sweep.Locate(f, func(at history.Pointer) error {
+	err := sweep.Locate(f.File, func(at history.Pointer) error {
 		if starts = append(starts, at); len(starts) < stride {
 			return nil
 		}

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/homestead-db/homestead/internal/storage/upkeep"
 )
 
 const bazaarUsers, pageOrders = 100, 20
@@ -124,6 +126,54 @@ func TestACollectionBringsEachUsersOrdersTogether(t *testing.T) {
 	m.tend()
 	if users, packs := m.scattered(), len(m.files.Load().Files()); users >= packs || packs < 2 {
 		t.Errorf("%d users' orders are apart, in %d packs", users, packs)
+	}
+	m.expectAll()
+}
+
+// A busyBank is written to just after its census has read the pointers, and counts the entries that are then looked up.
+type busyBank struct {
+	upkeep.Volume
+	upkeep.Bank
+	upkeep.Mover
+	write   func()
+	lookups int
+}
+
+func (b *busyBank) Live() upkeep.Bank { return b }
+
+func (b *busyBank) SomePointers(from []byte, count int, visit func([]byte, pointer, summary)) ([]byte, error) {
+	defer b.write()
+	return b.Bank.SomePointers(from, count, visit)
+}
+
+func (b *busyBank) BeginMoving() (_ upkeep.Mover, err error) {
+	b.Mover, err = b.Bank.BeginMoving()
+	return b, err
+}
+
+func (b *busyBank) LookUp(moves []*upkeep.Move, breathe func()) error {
+	b.lookups += len(moves)
+	return b.Mover.LookUp(moves, breathe)
+}
+
+func TestACollectionLooksUpNothingThatItsCensusFoundDead(t *testing.T) {
+	m := newBazaar(t)
+	for user := range bazaarUsers {
+		for order := 2; order < pageOrders; order++ {
+			m.remove(user, order)
+		}
+	}
+	check(m.Freeze(nil).Write())
+	before := m.files.Load().Bytes()
+	b := &busyBank{Volume: keptVolume{m.volume}, Bank: keptBank{m.Bank}, write: func() {
+		for user := range bazaarUsers {
+			m.put(user, 0, 1)
+		}
+		check(m.Freeze(nil).Write())
+	}}
+	check(m.store.keeper.Tend(t.Context(), []upkeep.Volume{b}, func() int64 { return math.MaxInt64 }))
+	if after := m.files.Load().Bytes(); b.lookups > 3*bazaarUsers || after > before/5 {
+		t.Errorf("%d bytes became %d, by %d lookups", before, after, b.lookups)
 	}
 	m.expectAll()
 }

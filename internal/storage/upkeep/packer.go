@@ -33,7 +33,7 @@ type packer struct {
 
 func (p *packer) add(ctx context.Context, e *history.Entry) error {
 	p.pacer.Breathe()
-	if p.batch.Add(*e); int64(p.batch.Bytes()) < min(batchBytes, p.fileBytes) {
+	if p.batch.Add(*e); int64(p.batch.Bytes()) < min(batchBytes, p.fileBytes/2) {
 		return nil
 	}
 	err := cmp.Or(p.copyLive(), ctx.Err())
@@ -93,18 +93,20 @@ func (p *packer) close() {
 }
 
 // repack moves the live entries of some sealed files to packs. It is told whether to delete those files.
-func (k *Keeper) repack(ctx context.Context, bank Bank, piece []history.Extent, deleting bool) error {
+// The census may be nil.
+func (k *Keeper) repack(ctx context.Context, bank Bank, piece []history.Extent, c *census, deleting bool) error {
 	p := packer{bank: bank, pacer: k.Pace.Upkeep.NewWorker(), from: piece, fileBytes: bank.Inventory().FileBytes}
 	defer p.close()
 	held := bank.HoldFiles()
 	defer held.Release()
-	var files []*history.File
+	var files []pack.Source
+	content := bank.Inventory().Content
 	for _, e := range p.from {
 		f := held.Find(e.Number)
 		if f == nil || !f.Is(e) {
 			return ErrReplaced
 		}
-		files = append(files, f)
+		files = append(files, pack.Source{File: f, Dead: c.deadIn(e, content)})
 	}
 	interrupted := func() error {
 		p.pacer.Breathe()

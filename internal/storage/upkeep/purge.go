@@ -63,7 +63,7 @@ func (k *Keeper) purge(ctx context.Context, v Volume, roomBytes func() int64) er
 func (k *Keeper) Rewrite(ctx context.Context, v Volume, left *[]history.Extent, roomBytes func() int64) (done bool, err error) {
 	isLeft := func(e history.Extent) bool { return slices.Contains(*left, e) }
 	bank := v.Live()
-	_, err = k.collectSome(ctx, bank, new(bank.Inventory().victims(isLeft)), 0, math.MaxInt64, roomBytes)
+	_, err = k.collectSome(ctx, bank, new(bank.Inventory().victims(isLeft)), nil, 0, math.MaxInt64, roomBytes)
 	if err != nil || slices.ContainsFunc(v.Live().Inventory().Files, isLeft) {
 		return false, err
 	}

@@ -102,6 +102,8 @@ type Inventory struct {
 	Deletes int64
 	// FileBytes is the size at which the next is full.
 	FileBytes int64
+	// Content is the same for as long as it is the same bank, and has not been erased.
+	Content [2]uint64
 }
 
 func (i Inventory) entries() (n int64) {
