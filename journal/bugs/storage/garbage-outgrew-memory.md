@@ -22,3 +22,21 @@ That quarter at first left out what the runtime holds beside the heap: see [the 
 **Left.** The largest reply is 64 MiB and the least budget 128, which one more reply may pass. So a node with 256 MiB or less can still take over twice that. Fitting it in takes lower limits on values and replies, or replies that are sent as they are built.
 
 **Tests.** `TestGarbageIsBoundedAndWhatIsInUseIsNot`, `TestALateRunGivesUp` and `TestADearRunStopsAtItsDeadline`. `guards/large_replies.py` allowed 1 GiB. It now holds a node of 64 MiB to the manual's figure, and is expected to fail.
+
+## The C library's memory
+
+**Found** in a load of orders: a node with 128 MiB peaked at 555 MB, with no large value in sight.
+
+**Cause.** With cgo, which `go build` uses by default, Pebble's cache of blocks comes from `malloc`. The bound knew nothing of that. And glibc keeps what is freed in an arena for each thread, so a cache of 32 MiB had grown to 106 after three minutes, and was still growing.
+
+**Fix.** The process has one arena, and after each collection the bound gives way to whatever is resident that neither the runtime nor the tables account for.
+
+| Largest node, MiB, with `memory` of 128 | In all | Go | Tables | C and stacks | Program text |
+|---|--:|--:|--:|--:|--:|
+| Before: twelve nodes, three minutes | 495 | 230 | 106 | 106 | 52 |
+| One arena: six nodes, about a minute | 426 | 229 | 95 | 47 | 52 |
+| And the bound knows of it | 403 | 205 | 84 | 61 | 52 |
+
+Each is one run. The manual now names the least bound, which it had called three times `memory`.
+
+**Cost.** A small node's collector runs more often. **Test.** `TestMemoryThatTheRuntimeDoesNotKnowOfIsCounted`.
