@@ -79,6 +79,9 @@ func (a *Account) Note(leads, planned bool, now time.Duration) {
 	}
 }
 
+// InUse reports whether calls have lately been counted.
+func (a *Account) InUse() bool { return a.rate > 0 || a.calls.Load() > 0 }
+
 // NoteBorrowed says whether the replica has one of the leads that Move.Borrowed counts.
 func (a *Account) NoteBorrowed(borrowed bool) { count(&a.ledger.borrowed, &a.borrowed, borrowed) }
 

@@ -46,6 +46,8 @@ type walk struct {
 	keys   int // in the next step
 	at     time.Duration
 	busy   bool
+	// fruitful says that the last step found something.
+	fruitful bool
 }
 
 // A step looks at so many keys in the background, and returns a function that acts on what it
@@ -82,7 +84,8 @@ func (l *leader) take(w *walk, look step) {
 		}
 		leads := time.Duration(max(len(l.env.Held())/topology.CellSize, 2))
 		rest := min(max(sweepInterval, leads*sweepRest*took), 30*sweepInterval)
-		if found := act() * len(l.cluster.Regions); found > 0 { // each region has its share
+		found := act() * len(l.cluster.Regions) // each region has its share
+		if w.fruitful = found > 0; w.fruitful {
 			rest = min(rest, took*time.Duration(max(w.keys-found, 0))/time.Duration(found))
 		}
 		w.at, w.keys = l.env.Now()+rest, int(time.Duration(w.keys)*sweepStepTime/max(took, sweepStepTime/4))

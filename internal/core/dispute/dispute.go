@@ -102,6 +102,9 @@ func (p *Party) State() State { return State{p.verdict, p.Open(), p.replica.Stor
 // Open reports whether the replica awaits a verdict.
 func (p *Party) Open() bool { return p.hearing != nil }
 
+// Idle reports that the shard has never had one, so that there is nothing to repeat.
+func (p *Party) Idle() bool { return !p.Open() && p.verdict.Round == 0 }
+
 // Silenced reports that no answer may come from the replica's data.
 func (p *Party) Silenced() bool {
 	return p.Open() || p.verdict.unchecked() || p.replica.Store().Outvoted()

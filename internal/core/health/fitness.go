@@ -76,6 +76,9 @@ func (f Fitness) StarvedBeside(other Fitness) bool {
 	return f.Starvation > clearStarvation && f.IdleDelay > 2*other.PeakDelay+clearStarvation && !other.Busy
 }
 
+// Suspect reports whether a leader could be found slower than some member, or starved beside it.
+func (f Fitness) Suspect() bool { return f.IdleDelay > clearDelay || f.Starvation > clearStarvation }
+
 // AsQuickAs reports whether a member would serve about as quickly as its leader.
 func (f Fitness) AsQuickAs(leader Fitness) bool {
 	return f.Delay <= leader.Delay+clearDelay/4 && f.Starvation <= leader.Starvation+clearStarvation/2

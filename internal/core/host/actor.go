@@ -67,6 +67,7 @@ type orders struct {
 
 // A report is what a host knows of an actor, as of the end of a run.
 type report struct {
+	worked                   bool // it had a call, or a message that is not routine
 	proposed, proposedWrites bool
 	heardFrom                topology.NodeID // a leader whose entries a write may be waiting for
 
@@ -175,6 +176,7 @@ func (a *actor) takeCalls() {
 }
 
 func (a *actor) handle(e Event) {
+	a.left.worked = a.left.worked || e.task == nil && !cell.Routine(e.message)
 	switch {
 	case e.request != nil:
 		a.route.Submit(e.request)

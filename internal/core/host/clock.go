@@ -31,6 +31,7 @@ func (h *Host) watchClock() (steady bool) {
 		return steady || len(h.exclusive) == 0
 	}
 	if h.clock.Leapt() {
+		h.wakeAll()
 		for _, c := range h.cells {
 			c.VoidLeases()
 			s := &h.shards[c.Shard()]

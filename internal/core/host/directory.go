@@ -92,6 +92,7 @@ func (e directoryEnv) Submit(c *call.Call) {
 func (e directoryEnv) Replanned() { e.host.exclusively(e.replan) }
 
 func (e directoryEnv) replan() {
+	e.host.wakeAll()
 	for shard := range topology.Shard(len(e.host.byShard)) {
 		plan := e.host.directory.Plan(shard)
 		if c := e.host.joinCell(shard, plan.Settled); c != nil {

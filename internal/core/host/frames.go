@@ -14,6 +14,7 @@ import (
 	"github.com/homestead-db/homestead/internal/core/founding"
 	"github.com/homestead-db/homestead/internal/core/group"
 	"github.com/homestead-db/homestead/internal/core/proxy"
+	"github.com/homestead-db/homestead/internal/core/quiescence"
 	"github.com/homestead-db/homestead/internal/core/relay"
 	"github.com/homestead-db/homestead/internal/core/router"
 	"github.com/homestead-db/homestead/internal/core/snapshot"
@@ -33,7 +34,8 @@ var messages = wire.NewUnion(
 	&cell.Salvage{},
 ).Since(4, &founding.Query{}, &founding.Answer{}, &router.Floor{}).Since(5, &group.RemnantRequest{}, &group.RemnantResponse{}, &dispute.Statement{}, &dispute.Verdict{}).
 	Since(6, &stream.Hold{}, &stream.Query{}, &stream.Watermark{}, &directory.Barrier{}, &cell.Handover{}, &relay.Passed{}, &proxy.Reads{}).
-	Since(7, &watches.Question{}, &watches.Answer{})
+	Since(7, &watches.Question{}, &watches.Answer{}).
+	From(100).Since(quiescence.Since, &quiescence.Repeats{})
 
 // A frame is a head, and then a plain run of messages.
 const headBytes = wire.StampBytes + wire.FixedBytes

@@ -29,6 +29,7 @@ import (
 	"github.com/homestead-db/homestead/internal/core/founding"
 	"github.com/homestead-db/homestead/internal/core/health"
 	"github.com/homestead-db/homestead/internal/core/proxy"
+	"github.com/homestead-db/homestead/internal/core/quiescence"
 	"github.com/homestead-db/homestead/internal/core/router"
 	"github.com/homestead-db/homestead/internal/core/stages"
 	"github.com/homestead-db/homestead/internal/core/watches"
@@ -129,6 +130,7 @@ type Host struct {
 	leads         balance.Ledger
 
 	canvassAt time.Duration
+	answers   quiescence.Repeats
 
 	parts     []Part
 	first     *Part
@@ -231,7 +233,10 @@ func (h *Host) Handle(e Event) {
 			h.Submit(e)
 			h.Flush()
 		} else if h.watchClock(); e.exclusive {
-			h.exclusively(e.task)
+			h.exclusively(func() {
+				h.wakeAll()
+				e.task()
+			})
 		} else {
 			e.task()
 		}
@@ -244,6 +249,8 @@ func (h *Host) Handle(e Event) {
 		h.founding.Receive(e.from, e.message)
 	case *directory.Ping, *directory.Fetch, *directory.Record, *directory.News, *directory.Barrier, *watches.Question, *watches.Answer:
 		h.directory.Receive(e.from, e.message)
+	case *quiescence.Repeats:
+		h.hearRepeats(e.from, *m)
 	case *flow.TurnRequest:
 		h.outbox.add(e.from, transport.Control, 0, h.answerTurns(e.from, m))
 	case *flow.TurnGrant:

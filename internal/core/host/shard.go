@@ -14,6 +14,7 @@ import (
 type shard struct {
 	actor
 	listing
+	rest
 	tickDue    bool
 	putOff     bool // the last run left its applying for later
 	proposedAt time.Duration
@@ -65,7 +66,11 @@ func (s *shard) leave(e Event) (_ *Part, leads bool) {
 func (s *shard) lastReport() report {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.report
+	r := s.report
+	if s.quiescent && r.leads { // it would be woken well before that ended
+		r.leaseEnd = never
+	}
+	return r
 }
 
 func (s *shard) stir() {
@@ -89,6 +94,7 @@ func (s *shard) takeMail() {
 
 // brief gives the actor its orders.
 func (s *shard) brief(o orders) {
+	s.wake()
 	// Applying gives way to mail, but not twice in a row.
 	o.tick, o.apply = s.tickDue, o.yielding || s.putOff
 	s.orders, s.tickDue, s.putOff = o, false, s.report.behind && !o.apply

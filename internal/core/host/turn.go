@@ -31,6 +31,7 @@ type turn struct {
 	restless       bool // some shard wants every tick
 	wrote          bool // in this turn
 
+	repeats            repeats
 	grid               grid
 	tickAt, idleTickAt time.Duration
 	turnEnd            time.Duration
@@ -111,9 +112,14 @@ func (p *Part) tick(now time.Duration) {
 	if all {
 		p.grid.follow(p.host.clock, now)
 		p.idleTickAt = p.grid.next(idleTickInterval, now)
+		p.beginRepeats(now)
+		defer p.sendRepeats()
 	}
 	p.tickAt, p.restless = p.grid.next(tickInterval, now), p == p.host.first && p.host.health.Starved()
 	p.watched = slices.DeleteFunc(p.watched, func(s *shard) bool {
+		if s.quiescent && (!all || p.repeat(s)) {
+			return false
+		}
 		resting := s.resting(now)
 		if s.watched = s.cell != nil || !resting; s.watched && (all || !resting) {
 			s.tickDue = true
@@ -171,8 +177,9 @@ func (p *Part) work(yielding bool, allowance, now time.Duration) {
 
 // join takes what a run has left.
 func (p *Part) join(s *shard, now time.Duration) {
+	quiescent := s.mayQuiesce(now)
 	s.mu.Lock()
-	s.runnable, s.report = false, s.left
+	s.runnable, s.report, s.quiescent = false, s.left, quiescent
 	s.mu.Unlock()
 	h, r := p.host, &s.report
 	if s.wantsSync {

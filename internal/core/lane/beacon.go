@@ -35,6 +35,10 @@ type peer struct {
 	beaconDue bool
 	resumed   bool // as of that beacon
 
+	// For repeats: the last beacon as it came, its digest, and that of the last one sent.
+	whole                   Beacon
+	heardDigest, sentDigest uint64
+
 	readingBack [topology.MaxRegions]bool // for its Fetch, by lane
 
 	request   *RecoveryRequest           // to be answered once its seals are committed
@@ -65,7 +69,13 @@ type grant struct {
 }
 
 func (e *Replicator) sendBeacon(p *peer, now time.Duration) {
-	p.beaconDue = false
+	b := e.beaconFor(p, now)
+	p.beaconDue, p.sentDigest = false, e.digest(b)
+	e.env.Send(p.region, b)
+	e.sendLogEnds(p, now)
+}
+
+func (e *Replicator) beaconFor(p *peer, now time.Duration) *Beacon {
 	b := &Beacon{
 		Sent: Stamp{e.id, now}, Echo: p.beacon.Sent, Held: now - p.heardAt, Delay: e.env.Delay(),
 		Able: e.able(now), Steady: e.steady(now), Drained: e.drained(),
@@ -80,17 +90,16 @@ func (e *Replicator) sendBeacon(p *peer, now time.Duration) {
 			Granted: p.granted[t.id],
 		}
 	}
-	e.env.Send(p.region, b)
-	e.sendLogEnds(p, now)
+	return b
 }
 
-func (e *Replicator) onBeacon(p *peer, b *Beacon) {
-	sameReplicator := b.Sent.Replicator == p.beacon.Sent.Replicator
+func (e *Replicator) onBeacon(p *peer, b *Beacon, now time.Duration) {
+	sameReplicator, whole := b.Sent.Replicator == p.beacon.Sent.Replicator, *b
 	if b.Lanes = fit(b.Lanes, len(e.lanes)); len(b.Lanes) == 0 || sameReplicator && b.Sent.Time < p.beacon.Sent.Time {
 		return
 	}
-	now, previous := e.env.Now(), p.beacon.Lanes
-	p.beacon, p.heardAt = *b, now
+	previous := p.beacon.Lanes
+	p.beacon, p.heardAt, p.whole, p.heardDigest = *b, now, whole, e.digest(&whole)
 	p.beacon.Able = b.Able && e.membership.Voters().Has(p.region)
 	p.beaconDue = p.beaconDue || !sameReplicator // a new leader is waiting for an echo
 	echoed := b.Echo.Replicator == e.id

@@ -42,7 +42,7 @@ func (e *Replicator) trusts(p *peer, resumed bool, message wire.Value) bool {
 		return true
 	}
 	if beacon { // which is only echoed
-		e.onBeacon(p, &Beacon{Sent: b.Sent, Lanes: make([]Progress, len(e.lanes))})
+		e.onBeacon(p, &Beacon{Sent: b.Sent, Lanes: make([]Progress, len(e.lanes))}, e.env.Now())
 	}
 	return false
 }

@@ -121,6 +121,11 @@ type Replicator struct {
 	rollback, proposedRollback Date
 
 	takeovers Takeovers
+
+	// These are for digests.
+	codec    wire.Codec
+	timeless Beacon
+	encoded  []byte
 }
 
 // track is a replicator's work on one lane.
@@ -185,7 +190,7 @@ func (e *Replicator) Receive(from topology.Region, message wire.Value) {
 	}
 	switch m := message.(type) {
 	case *Beacon:
-		e.onBeacon(p, m)
+		e.onBeacon(p, m, e.env.Now())
 	case *RecoveryRequest:
 		e.onRecoveryRequest(p, m)
 	case *Report:

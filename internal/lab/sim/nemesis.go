@@ -9,6 +9,7 @@ import (
 
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/call"
+	"github.com/homestead-db/homestead/internal/core/host"
 	"github.com/homestead-db/homestead/internal/lab/history"
 	"github.com/homestead-db/homestead/internal/storage/headroom"
 )
@@ -262,11 +263,11 @@ func (n *nemesis) withdraw(p *process) (end func()) {
 		return nil
 	}
 	l.do(func() {
-		l.Post(func() {
+		l.deliver(host.Exclusive(func() {
 			for _, c := range l.cells() {
 				c.Group().Withdraw()
 			}
-		})
+		}))
 	})
 	return n.record(history.Fault{Name: "shut down " + l.node.Name}, func() {
 		if l.life == l {

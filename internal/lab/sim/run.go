@@ -20,6 +20,7 @@ const (
 	rushEvery       = 41
 	resizeEvery     = 13
 	splitEvery      = 17
+	lullEvery       = 19
 )
 
 // Result is what came of a run.
@@ -61,6 +62,8 @@ func run(seed uint64, draw func(*rand.Rand, *layout) func(*world), trace Trace) 
 		script = drawResizing(random, &l)
 	case seed%splitEvery == 0:
 		script = drawSplitting(random, &l)
+	case seed%lullEvery == 0:
+		script = drawLulls(random, &l)
 	default:
 		script = drawTorment(random, &l)
 	}

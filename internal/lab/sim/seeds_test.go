@@ -19,6 +19,7 @@ var (
 	seedsFlag    = flag.String("seeds", "", "run the seeds `FIRST-LAST`, or one, instead of the fixed set")
 	eventsFlag   = flag.Bool("events", false, "print faults, requests and the nodes' logs")
 	messagesFlag = flag.Bool("messages", false, "print every message too")
+	thousandFlag = flag.Bool("thousand", false, "simulate 1,000 nodes")
 )
 
 // fixedSeeds are what a plain go test runs, and shortSeeds what it does under -short.
@@ -67,6 +68,7 @@ var rareEvents = []string{
 	"giving up a header",
 	"a deadline was checked",
 	"fault: two regions are emptied",
+	"fault: among quiescent replicas",
 	"fault: orderly stop in a rush",
 	"the format has risen",
 	"a region was added",

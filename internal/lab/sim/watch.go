@@ -53,7 +53,12 @@ func (w *world) keepWatch() {
 		w.healWounds()
 		leaders := make(map[cellName][]*cell.Cell)
 		for _, p := range w.nodes() {
-			for _, c := range p.cells() {
+			if p.life == nil {
+				continue
+			} else if !w.undated { // in the other seeds they go for long without, as in a process
+				p.life.host.Quiescent()
+			}
+			for _, c := range p.life.host.Cells() {
 				if !p.life.leases(c) {
 					continue
 				}
