@@ -12,9 +12,9 @@ import (
 // as a restore would, before it reports any date and then again and again. One that is damaged is followed by a new copy.
 
 const (
-	// A check is followed by a rest of checkRests times its length, within these bounds.
-	checkRests                          = 50
-	shortestCheckRest, longestCheckRest = 10 * time.Second, 5 * time.Minute
+	// Listings are dear, so the rests between checks double from glanceInterval to longestCheckRest.
+	// Meanwhile two reads find a bucket that was emptied or exchanged.
+	glanceInterval, longestCheckRest = 10 * time.Second, 5 * time.Minute
 )
 
 // A checking runs beside the follower, as a long log takes a while to list.
@@ -29,20 +29,19 @@ func (f *follower) beginChecks(ctx context.Context) {
 	ctx, cancel := context.WithCancel(ctx)
 	c, check, scrub := &checking{f.current, cancel, make(chan error)}, f.current.Checker(), f.current.Scrubber()
 	f.checking = c
+	present := f.current.Present
 	go func() {
 		defer close(c.results)
-		for ctx.Err() == nil {
-			began := time.Now()
+		var checkAt time.Time
+		for rest := glanceInterval; ctx.Err() == nil; sleep(ctx, glanceInterval) {
 			err := f.archive.Renew(ctx, f.origin(ctx, 0))
-			if err == nil {
-				err = check(ctx)
-			}
-			rest := min(max(checkRests*time.Since(began), shortestCheckRest), longestCheckRest)
-			if err == nil && !f.passing {
-				err = scrub(ctx)
+			if err == nil && (!time.Now().Before(checkAt) || !present(ctx)) {
+				if err = check(ctx); err == nil && !f.passing {
+					err = scrub(ctx)
+				}
+				checkAt, rest = time.Now().Add(rest), min(2*rest, longestCheckRest)
 			}
 			c.results <- err
-			sleep(ctx, rest)
 		}
 	}()
 }
@@ -75,14 +74,18 @@ func (f *follower) stepCheck(ctx context.Context) (err error) {
 		}
 	}
 	if t.sound = err == nil; errors.Is(err, archive.ErrDamaged) {
-		f.dropCurrent()
+		f.dropCurrent(ctx)
 		f.damaged(err)
 		return nil
 	}
 	return err
 }
 
-func (f *follower) dropCurrent() {
-	f.endChecks()
+func (f *follower) dropCurrent(ctx context.Context) {
+	if f.endChecks(); f.current != nil {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cleanupTime)
+		defer cancel()
+		_ = f.current.Leave(ctx) // or else readers find the rest in the journal
+	}
 	f.current = nil
 }

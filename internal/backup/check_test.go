@@ -122,10 +122,10 @@ func TestAFailureIsLastingOnlyOnceItHasBeenRepeated(t *testing.T) {
 }
 
 func TestABackupWithAHoleTakesANewCopy(t *testing.T) {
-	for _, kind := range []string{"log/*", "index", "copy"} {
+	for _, kind := range []string{"log/0*", "index", "copy"} {
 		withMockShard(t, func(t *testing.T, s *mockShard) {
 			folder, _ := startAgents(t, s, "", 0)
-			pass(20 * time.Second)
+			pass(70 * time.Second) // for a first segment
 			must(0, os.Remove(must(filepath.Glob(filepath.Join(string(folder), "shards/*/*", kind)))[0]))
 			pass(20 * time.Second)
 			m, err := must(archive.Open(t.Context(), folder, nil)).At(t.Context(), archive.Latest, nil)
@@ -140,10 +140,10 @@ func TestABackupWithAHoleTakesANewCopy(t *testing.T) {
 }
 
 func TestABackupWithAChangedObjectTakesANewCopy(t *testing.T) {
-	for _, kind := range []string{"log/*", "index", "parts/*"} {
+	for _, kind := range []string{"log/0*", "index", "parts/*"} {
 		withMockShard(t, func(t *testing.T, s *mockShard) {
 			folder, _ := startAgents(t, s, "", 0)
-			pass(20 * time.Second)
+			pass(70 * time.Second) // for a first segment
 			path := must(filepath.Glob(filepath.Join(string(folder), "shards/*/*", kind)))[0]
 			data := must(os.ReadFile(path))
 			data[len(data)/2]++

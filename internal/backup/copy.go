@@ -10,7 +10,7 @@ import (
 	"github.com/homestead-db/homestead/internal/core/stream"
 )
 
-// cleanupTime is allowed for removing an unfinished copy. Pruning removes what is left.
+// cleanupTime is allowed for removing an unfinished copy, or leaving a journal. Pruning removes what is left.
 const cleanupTime = 5 * time.Second
 
 // copyRetryTime passes before a copy that has failed is tried again, perhaps by another replica.
@@ -31,6 +31,16 @@ type copying struct {
 func (f *follower) copyDue() bool {
 	t := f.current
 	return t == nil || time.Duration(t.read.Date-t.From) >= f.every
+}
+
+func (f *follower) copyStage() stream.CopyStage {
+	switch {
+	case f.copying != nil:
+		return stream.Copying
+	case f.copyDue():
+		return stream.CopyDue
+	}
+	return stream.Copied
 }
 
 // tryCopy is stepCopy, but a failure ends the run only after a while. So the changes are stored, even if no copy can be made.
@@ -76,6 +86,7 @@ func (f *follower) stepCopy(ctx context.Context) (wait time.Duration, err error)
 	// If Finish fails, it may yet have taken effect, and another follower have gone on from there.
 	t, bytes, continues := f.next, f.copying.bytes, f.current != nil
 	f.copying.cancel()
+	f.dropCurrent(ctx)
 	f.current, f.next, f.copying = t, nil, nil
 	if err = t.Finish(ctx, bytes); err == nil && !continues {
 		err = f.joinNeighbours(ctx)
@@ -97,6 +108,8 @@ func (f *follower) joinNeighbours(ctx context.Context) error {
 	}
 	earlier, err := f.archive.Newest(ctx, f.source.Number, f.current.From-1)
 	if earlier == nil || earlier.Checker()(ctx) != nil {
+		return err
+	} else if err := earlier.Settle(ctx); err != nil {
 		return err
 	}
 	return f.extend(ctx, newTail(earlier), f.current.From)

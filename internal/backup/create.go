@@ -70,13 +70,13 @@ func Create(ctx context.Context, cluster *pull.Cluster, a *archive.Archive, o Op
 	c := &creation{Options: o, cluster: cluster, began: cluster.Began, stop: stop, pruner: newPruner(o.Every, o.Keep), meter: progress.New(o.Log, label, progress.Bytes, 0)}
 	defer c.meter.Stop()
 	group, running := errgroup.WithContext(running)
-	turns := make(chan struct{}, max(o.Parallel, 1))
+	turns, journal := make(chan struct{}, max(o.Parallel, 1)), newJournal()
 	for _, shard := range o.Shards {
 		c.shards = append(c.shards, &shardCreation{creation: c, number: shard})
 	}
 	for _, s := range c.shards {
 		f := &follower{
-			archive: a, source: cluster.Shard(s.number), every: o.Every, wanted: o.Wanted, turns: turns, observer: s,
+			archive: a, journal: journal, source: cluster.Shard(s.number), every: o.Every, wanted: o.Wanted, turns: turns, observer: s,
 			hold: stream.Hold{Reader: o.Reader, For: holdTime}, passing: !o.Follow,
 		}
 		f.calendar.observe(c.began)
@@ -153,7 +153,9 @@ func (s *shardCreation) supervise(ctx context.Context, f *follower) error {
 // end leaves a receipt for the date that the run reports. Unless the run has done its job, the log is kept for the next.
 func (s *shardCreation) end(ctx context.Context, f *follower, reached bool) (err error) {
 	if reached {
-		err = s.reported.StoreReceipt(ctx)
+		if err = s.reported.Settle(ctx); err == nil {
+			err = s.reported.StoreReceipt(ctx)
+		}
 	}
 	if f.hold.Complete = 0; reached && !s.Follow || s.capturing {
 		f.hold = stream.Hold{Reader: f.hold.Reader}

@@ -24,7 +24,7 @@ const (
 	pollInterval = 500 * time.Millisecond
 	// eagerInterval takes its place while someone waits for a date.
 	eagerInterval = 50 * time.Millisecond
-	// A segment is stored once it is segmentTime old, or has segmentBytes.
+	// Changes are stored every segmentTime, or once they have segmentBytes.
 	segmentTime  = 2 * time.Second
 	segmentBytes = 8 << 20
 	// keepInterval is how often a follower renews its hold.
@@ -37,6 +37,7 @@ const (
 // A follower keeps one shard's part of an archive up to date.
 type follower struct {
 	archive *archive.Archive
+	journal *journal
 	source  *pull.Shard
 	hold    stream.Hold
 	// every is the age at which a copy is followed by another.
@@ -57,6 +58,19 @@ type follower struct {
 	// copyFailure will end the run at giveUpAt.
 	copyFailure error
 	giveUpAt    time.Time
+}
+
+// A journal is shared by a process's followers, who store on the same beats so as to share its pages.
+type journal struct {
+	*archive.Journal
+	began time.Time
+}
+
+func newJournal() *journal { return &journal{archive.NewJournal(), time.Now()} }
+
+// beatAfter returns the first that is later than a time.
+func (j *journal) beatAfter(t time.Time) time.Time {
+	return j.began.Add(t.Sub(j.began).Truncate(segmentTime) + segmentTime)
 }
 
 // An observer is whoever runs a follower.
@@ -97,7 +111,7 @@ func newTail(g *archive.Generation) *tail {
 // run goes on from wherever the archive ends, until it fails or ctx ends.
 func (f *follower) run(ctx context.Context) error {
 	defer f.abandonCopy(ctx)
-	defer f.endChecks()
+	defer f.dropCurrent(ctx)
 	if err := f.resume(ctx); err != nil {
 		return err
 	}
@@ -121,7 +135,7 @@ func (f *follower) resume(ctx context.Context) error {
 	if g != nil && g.Damage != nil {
 		f.damaged(g.Damage)
 	} else if g != nil {
-		f.current = newTail(g)
+		f.current, err = newTail(g), g.Settle(ctx)
 	}
 	return err
 }
@@ -132,7 +146,7 @@ func (f *follower) step(ctx context.Context) (wait time.Duration, err error) {
 	}
 	if t := f.current; t != nil && err == nil {
 		if wait, err = f.advance(ctx, t, f.goal()); errors.Is(err, pull.ErrGap) {
-			f.dropCurrent()
+			f.dropCurrent(ctx)
 			err = f.gap(ctx, err)
 		} else if err == nil {
 			f.report()
@@ -176,18 +190,21 @@ func (f *follower) advance(ctx context.Context, t *tail, goal stream.Date) (wait
 	if !bounded && f.passing && time.Since(t.doubt.since) > patience/2 {
 		return 0, fmt.Errorf("shard %d has writes without a date, as the nodes' clocks disagree: see `homestead status`", f.source.Number)
 	}
-	due := bounded && (awaited && t.read.Date >= goal || time.Since(t.storedAt) >= segmentTime)
+	due := bounded && (awaited && t.read.Date >= goal || !time.Now().Before(f.journal.beatAfter(t.storedAt)))
 	if t.read != t.End && (due || t.bytes >= segmentBytes) {
-		began, end := time.Now(), t.read
+		began, end, shares := time.Now(), t.read, t == f.current && !f.passing && !awaited && !t.doubt.open
 		if !bounded {
 			end.Date = t.End.Date
 		}
 		if t.doubt.store(end.Date, bounded, len(t.entries) > 0); f.passing && t == f.current {
 			f.report() // so that the run does not end at a moment which this segment hides
 		}
-		if err := cmp.Or(ctx.Err(), f.nameRegions(ctx, t), f.raiseFormat(ctx, t)); err != nil {
-			return 0, err
-		} else if _, err := t.Append(ctx, t.entries, end); err != nil {
+		if err = cmp.Or(ctx.Err(), f.nameRegions(ctx, t), f.raiseFormat(ctx, t)); err == nil && shares {
+			err = f.journal.Append(ctx, t.Generation, t.entries, end)
+		} else if err == nil {
+			_, err = t.Append(ctx, t.entries, end)
+		}
+		if err != nil {
 			return 0, err
 		}
 		t.entries, t.bytes, t.storedAt = nil, 0, began
@@ -198,7 +215,7 @@ func (f *follower) advance(ctx context.Context, t *tail, goal stream.Date) (wait
 	case awaited:
 		return eagerInterval, nil
 	}
-	return pollInterval, nil
+	return min(pollInterval, time.Until(f.journal.beatAfter(time.Now()))), nil
 }
 
 // nameRegions has the archive name the region of each lane that has been read, as users may have their homes there.
@@ -233,7 +250,7 @@ func (f *follower) keep(ctx context.Context) error {
 	if err := f.renewing(ctx); err != nil {
 		return err
 	}
-	f.keptAt, f.hold.Complete = time.Now(), 0
+	f.keptAt, f.hold.Complete, f.hold.Copy = time.Now(), 0, f.copyStage()
 	for id := range f.hold.After {
 		f.hold.After[id] = lane.Position(math.MaxInt64)
 		for _, t := range []*tail{f.current, f.next} {

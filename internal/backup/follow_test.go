@@ -36,6 +36,15 @@ type mockShard struct {
 	outage, full bool
 	doubtedAt    stream.Date // unless zero, no date has been known since
 	leader       topology.NodeID
+	idle         bool          // it has no entries instead
+	chunkTime    time.Duration // for which a snapshot's chunk is awaited
+}
+
+func newMockShard() *mockShard {
+	return &mockShard{
+		began: time.Now(), leader: mockLeader, kept: map[topology.NodeID]time.Duration{}, dead: map[topology.NodeID]bool{},
+		snapshots: map[topology.NodeID]int{}, readAt: map[topology.NodeID]time.Time{},
+	}
 }
 
 const mockLeader = 1
@@ -56,12 +65,18 @@ func (mockHost) Holders(_ topology.Shard, r topology.Region) []topology.NodeID {
 }
 
 func (h mockHost) Ask(_ context.Context, r *stream.Request) (*stream.Response, error) {
+	if r.Op == stream.Chunk {
+		time.Sleep(h.chunkTime)
+	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if h.dead[h.id] {
 		return nil, errors.New("dead")
 	}
 	response, last := &stream.Response{Leads: h.id == h.leader, Date: stream.DateOf(time.Now())}, lane.Position(time.Since(h.began)/time.Second)
+	if h.idle {
+		last = 0
+	}
 	switch response.Cursor[0].Position = last; r.Op {
 	case stream.Open:
 		if h.full {
@@ -120,12 +135,7 @@ func withMockShard(t *testing.T, test func(*testing.T, *mockShard)) {
 	if _, err := archive.Create(t.Context(), bucket.Folder(t.TempDir()), nil, mockHost{}.Origin()); err != nil {
 		t.Fatal(err)
 	}
-	synctest.Test(t, func(t *testing.T) {
-		test(t, &mockShard{
-			began: time.Now(), leader: mockLeader, kept: map[topology.NodeID]time.Duration{}, dead: map[topology.NodeID]bool{},
-			snapshots: map[topology.NodeID]int{}, readAt: map[topology.NodeID]time.Time{},
-		})
-	})
+	synctest.Test(t, func(t *testing.T) { test(t, newMockShard()) })
 }
 
 func TestTwoFirstCopiesLeaveNoDateBetweenThem(t *testing.T) {

@@ -34,8 +34,12 @@ func (p *pruner) run(ctx context.Context, a *archive.Archive, shard topology.Sha
 
 // prune spares the latest moment that all shards have, as another's backup may have stalled.
 func (p *pruner) prune(ctx context.Context, a *archive.Archive, shard topology.Shard) error {
+	ctx = archive.WithoutJournals(ctx)
 	newest, err := a.Newest(ctx, shard, archive.Forever)
-	if newest == nil {
+	if newest != nil && shard == 0 {
+		err = a.PruneJournals(ctx, newest.End.Date)
+	}
+	if newest == nil || err != nil {
 		return err
 	}
 	cutoff := newest.End.Date - stream.Date(p.keep)

@@ -30,6 +30,8 @@ const (
 	restTime = 10 * time.Second
 	// longestBackoff bounds the wait between attempts to take the work back, which doubles from restTime.
 	longestBackoff = 10 * time.Minute
+	// gatherDelay is how long a follower is left alone after a copy or a change, before the preferred replica takes over.
+	gatherDelay = 5 * time.Minute
 	// passingTime has room for three more attempts.
 	passingTime = 4 * restTime
 	// tieTime is how far apart two followers are that both keep up.
@@ -70,11 +72,16 @@ type Agent struct {
 	logger  *slog.Logger
 	replica pull.Replica
 	turns   chan struct{}
+	journal *journal
 	pruner  *pruner
 
 	mu      sync.Mutex
 	running map[topology.Shard]bool
 	trouble map[topology.Shard]trouble
+
+	// found is when the node last found a backup that another writes. It belongs to whoever has the turn to look.
+	found   map[topology.NodeID]time.Time
+	looking chan struct{}
 }
 
 // A trouble is why a shard's last attempt failed.
@@ -89,7 +96,8 @@ func NewAgent(s Schedule, self topology.Node, host Host, logger *slog.Logger) *A
 	return &Agent{
 		Schedule: s, self: self, host: host, logger: logger, turns: make(chan struct{}, 1), pruner: newPruner(s.Every, s.Keep),
 		replica: pull.Replica{Node: pull.Node{Name: self.Name}, Ask: host.Ask, Pace: pull.NewPace(s.BytesPerSecond)},
-		running: map[topology.Shard]bool{}, trouble: map[topology.Shard]trouble{},
+		journal: newJournal(), running: map[topology.Shard]bool{}, trouble: map[topology.Shard]trouble{},
+		found: map[topology.NodeID]time.Time{}, looking: make(chan struct{}, 1),
 	}
 }
 
@@ -147,6 +155,7 @@ func Complete(holds []stream.Held, scheduled bool) (date stream.Date) {
 type standby struct {
 	*Agent
 	source   *pull.Shard
+	follower *follower   // the last
 	complete stream.Date // of its own run
 	// metGap says that its log did not reach back to the archive, and that no other replica has gone on since.
 	metGap    bool
@@ -163,7 +172,7 @@ func (a *Agent) newStandby(number topology.Shard) *standby {
 }
 
 func (s *standby) newFollower(a *archive.Archive) *follower {
-	return &follower{archive: a, source: s.source, every: s.Every, turns: s.turns, observer: s, hold: stream.Hold{Reader: scheduledReader, For: stream.MaxHoldTime}}
+	return &follower{archive: a, journal: s.journal, source: s.source, every: s.Every, turns: s.turns, observer: s, hold: stream.Hold{Reader: scheduledReader, For: stream.MaxHoldTime}}
 }
 
 func (s *standby) note(err error) {
@@ -204,7 +213,7 @@ func (s *standby) other(r *stream.Response) (h stream.Held, found bool) {
 }
 
 func (s *standby) run(ctx context.Context) {
-	var restUntil, backoffUntil time.Time
+	var restUntil, backoffUntil, gatherAt time.Time
 	quietSince, backoff := time.Now(), restTime
 	work := func(takesBack bool) {
 		began := time.Now()
@@ -225,7 +234,13 @@ func (s *standby) run(ctx context.Context) {
 		} else if h, found := s.other(r); found {
 			if quietSince = time.Now().Add(-h.Age); h.Complete > s.reported {
 				s.reported, s.metGap, s.missed = h.Complete, false, false
-				if s.witness(ctx, h.Via); !r.Leads && s.isChosen(s.self.ID) && !s.isChosen(h.Via) && time.Now().After(backoffUntil) {
+				if h.Copy != stream.Copied || h.Via != s.witnessed {
+					gatherAt = time.Now().Add(gatherDelay)
+				}
+				if h.Copy == stream.Copied && time.Now().Before(gatherAt) {
+					h.Copy = stream.Copying
+				}
+				if s.witness(ctx, h.Via); !r.Leads && s.outranks(s.self.ID, h.Via, h.Copy) && time.Now().After(backoffUntil) {
 					work(true)
 				}
 			}
@@ -247,11 +262,20 @@ func (s *standby) witness(ctx context.Context, follower topology.NodeID) {
 	if follower == s.witnessed && time.Now().Before(s.witnessAt) {
 		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, restTime)
-	defer cancel()
-	err := s.findBackup(ctx)
+	select {
+	case s.looking <- struct{}{}:
+		defer func() { <-s.looking }()
+	default:
+		return // until the next hold
+	}
+	foundAt, err := s.found[follower], error(nil) // perhaps for another shard
+	if time.Since(foundAt) >= longestBackoff {
+		ctx, cancel := context.WithTimeout(ctx, restTime)
+		defer cancel()
+		foundAt, err = time.Now(), s.findBackup(ctx)
+	}
 	if s.note(err); err == nil {
-		s.witnessed, s.witnessAt = follower, time.Now().Add(longestBackoff)
+		s.witnessed, s.witnessAt, s.found[follower] = follower, foundAt.Add(longestBackoff), foundAt
 	} else {
 		s.witnessed, s.witnessAt = follower, time.Now().Add(restTime)
 	}
@@ -263,43 +287,14 @@ func (s *standby) findBackup(ctx context.Context) error {
 		return nil
 	}
 	a, err := archive.Open(ctx, s.To, s.Key)
-	for notAfter := archive.Forever; err == nil; {
-		var g *archive.Generation
-		if g, err = a.Newest(ctx, s.source.Number, notAfter); g == nil {
-			break
-		} else if g.Damage != nil || g.End.Date >= s.reported-tieTime {
-			return nil
-		}
-		notAfter = g.From - 1
+	reaches := false
+	if err == nil {
+		reaches, err = a.Reaches(ctx, s.source.Number, s.reported-tieTime)
 	}
-	if err == nil || errors.Is(err, archive.ErrNoBackup) {
+	if err == nil && !reaches || errors.Is(err, archive.ErrNoBackup) {
 		return errNotShared
 	}
 	return err
-}
-
-// isChosen reports whether a node has its replica in the region that is to do the work.
-func (s *standby) isChosen(id topology.NodeID) bool {
-	region := slices.Index(new(s.host.Origin()).AllRegions(), s.Region)
-	return region >= 0 && slices.Contains(s.host.Holders(s.source.Number, topology.Region(region)), id)
-}
-
-func (s *standby) losesTieTo(id topology.NodeID) bool {
-	if chosen := s.isChosen(id); chosen != s.isChosen(s.self.ID) {
-		return chosen
-	}
-	return id < s.self.ID
-}
-
-// rank puts the chosen region first, or else one that depends on the shard.
-func (s *standby) rank() time.Duration {
-	regions, shard := new(s.host.Origin()).AllRegions(), int(s.source.Number)
-	first := slices.Index(regions, s.Region)
-	if first < 0 {
-		first = shard % len(regions)
-	}
-	member := max(slices.Index(s.host.Holders(s.source.Number, s.self.Region), s.self.ID), 0)
-	return time.Duration((int(s.self.Region)-first+len(regions))%len(regions)*topology.CellSize + (member+shard/len(regions))%topology.CellSize)
 }
 
 // follow does the work, until it fails or gives way. One that does not find the backup leaves the others
@@ -330,6 +325,7 @@ func (s *standby) follow(ctx context.Context, takesBack bool) error {
 	if takesBack {
 		f.keptAt = time.Now().Add(2 * segmentTime)
 	}
+	s.follower = f
 	return f.run(ctx)
 }
 
@@ -376,7 +372,7 @@ func (s *standby) renewing(ctx context.Context) error {
 		return errGivesWay // its own status says what the replica waits for
 	}
 	h, found := s.other(r)
-	if r.Leads || found && (h.Complete > s.complete+tieTime || h.Complete >= s.complete-tieTime && s.losesTieTo(h.Via)) {
+	if r.Leads || found && (h.Complete > s.complete+tieTime || h.Complete >= s.complete-tieTime && s.losesTieTo(h)) {
 		return errGivesWay
 	}
 	return nil

@@ -8,9 +8,11 @@
 //	shards/N/DATE-ID/index         where in those each partition is
 //	shards/N/DATE-ID/copy          the copy's cursor; a generation counts once this exists
 //	shards/N/DATE-ID/log/NAME      a segment of the log, whose name says which entries it has
+//	shards/N/DATE-ID/log/~NAME     empty; a journal has entries beyond those segments
 //	shards/N/DATE-ID/head          the end of the log, as its last writer knew it
 //	shards/N/DATE-ID/erased/NAME   the tombstones of erased users in the copy, or in a segment
 //	receipts/N/DATE-ID/END         an end that a writer has reported; the generation must reach it
+//	journals/DATE-ID/N             the last minute of all the logs that one process writes
 //	hold-MOMENT-DATE               empty; a restore or an export is reading that moment
 //
 // Two writers of one generation do no harm. Every replica has the same entries, so their segments
@@ -200,7 +202,7 @@ func (a *Archive) wrote(ctx context.Context, folder string) bool {
 		switch name := folder + o.Name; {
 		case strings.HasSuffix(name, "/") && a.wrote(ctx, name):
 			return true
-		case o.Name == headName && a.load(ctx, name, new(End)) == nil:
+		case o.Name == headName && a.load(ctx, name, new(head)) == nil:
 			return true
 		case strings.HasSuffix(folder, "/"+logFolder) && a.load(ctx, name, new(segment)) == nil:
 			return true

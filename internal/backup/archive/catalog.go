@@ -30,6 +30,7 @@ func (a *Archive) Catalog(ctx context.Context) (Catalog, error) {
 
 // catalog skims every generation, and passes on those that are finished.
 func (a *Archive) catalog(ctx context.Context, then func(*Generation, context.Context) error) (Catalog, error) {
+	ctx = surveying(ctx)
 	shards, err := a.AllShards(ctx)
 	c := Catalog{make([][]*Generation, len(shards)), a.Shards}
 	if err != nil {

@@ -121,7 +121,7 @@ func (w *CopyWriter) Close(ctx context.Context) (bytes int64, err error) {
 // Finish makes the generation count, once its copy is stored and its log has reached its From.
 func (g *Generation) Finish(ctx context.Context, copyBytes int64) error {
 	g.Copy.Bytes = copyBytes
-	_, err := g.archive.save(ctx, g.folder+headName, &g.End)
+	_, err := g.archive.save(ctx, g.folder+headName, &head{End: g.End})
 	if err == nil {
 		_, err = g.archive.save(ctx, g.folder+copyName, &g.Copy)
 	}

@@ -18,6 +18,7 @@ import (
 //	the copy   names the head, its list of erasures, and the size of the index and the parts
 //	the head   names the log's end, and so the last segment
 //	a segment  names the end of the one before it, and its list of erasures
+//	a marker   names a journal, and so all of its slots; the head names that too
 
 // ErrGone says that a generation has been pruned, or its bucket emptied.
 var ErrGone = errors.New("it is no longer in the bucket")
@@ -25,11 +26,13 @@ var ErrGone = errors.New("it is no longer in the bucket")
 // Load finds out whether the generation is finished, how far it can be read, and what it lacks.
 // Damage is no error. It finds every missing object, but one that is changed only if it reads that.
 func (g *Generation) Load(ctx context.Context) error {
-	return g.loadBy(ctx, (*Generation).readClaims, (*Generation).traceLog, (*Generation).checkParts)
+	return g.loadBy(ctx, (*Generation).readClaims, (*Generation).traceLog, (*Generation).checkParts, (*Generation).traceJournals)
 }
 
 // skim is Load, but believes the head. It takes only a few requests.
-func (g *Generation) skim(ctx context.Context) error { return g.loadBy(ctx, (*Generation).readClaims) }
+func (g *Generation) skim(ctx context.Context) error {
+	return g.loadBy(ctx, (*Generation).readClaims, (*Generation).traceJournals)
+}
 
 // loadBy looks twice before it reports damage, as a generation may be written or pruned between two requests.
 func (g *Generation) loadBy(ctx context.Context, steps ...func(*Generation, context.Context) error) error {
@@ -62,6 +65,11 @@ type findings struct {
 	unlisted []segmentName
 	// undated has the dates around the writes that have none, by their segments' names.
 	undated map[string]Span
+	// reach, unless nil, is how far the segments lead together. Those of two writers may lead further than any End.
+	reach *lane.Vector
+	// These are the journals that its markers name, and that its head does.
+	marked []string
+	named  string
 }
 
 // short reports that damage keeps the generation from being read as far as it went.
@@ -103,11 +111,13 @@ func (g *Generation) readClaims(ctx context.Context) error {
 			return err
 		}
 	}
-	if err := claim(g.archive.load(ctx, g.folder+headName, &last.End)); err != nil {
+	var h head
+	err = g.archive.load(ctx, g.folder+headName, &h)
+	if last.End, g.named = h.End, h.Journal; claim(err) != nil {
 		return err
 	}
-	later, err := g.segments(ctx, g.claimed.Cursor.Count()) // a slow writer can put the head back
-	if err == nil && len(later) > 0 {
+	later, marked, err := g.segments(ctx, g.claimed.Cursor.Count()) // a slow writer can put the head back
+	if g.marked = marked; err == nil && len(later) > 0 {
 		best := slices.MaxFunc(later, func(a, b segmentName) int { return cmp.Or(cmp.Compare(a.date, b.date), cmp.Compare(a.name, b.name)) })
 		err = claim(g.archive.load(ctx, g.folder+logFolder+best.name, &last))
 	}
@@ -119,7 +129,7 @@ func (g *Generation) readClaims(ctx context.Context) error {
 
 // traceLog follows the segments from the copy on, as replay does. End becomes the furthest that they lead to.
 func (g *Generation) traceLog(ctx context.Context) error {
-	names, err := g.segments(ctx, 0)
+	names, _, err := g.segments(ctx, 0)
 	if err != nil {
 		return err
 	}
@@ -178,6 +188,7 @@ func (g *Generation) traceLog(ctx context.Context) error {
 			best, bestName = e, name.name
 		}
 	}
+	g.reach = &seen
 	if bound(g.claimed.Date); !seen.Covers(&named) {
 		_ = g.note(g.lacksSegment(afterHole))
 	}
@@ -264,17 +275,22 @@ func (g *Generation) presumeFinished(ctx context.Context, others []*Generation) 
 func (g *Generation) Checker() func(context.Context) error {
 	twin := &Generation{archive: g.archive, Shard: g.Shard, folder: g.folder, From: g.From, extents: map[segmentName]extent{}}
 	return func(ctx context.Context) error {
-		if err := twin.Load(ctx); err != nil || twin.Finished {
+		if err := twin.Load(WithoutJournals(ctx)); err != nil || twin.Finished {
 			return cmp.Or(err, twin.Damage)
 		}
 		return fmt.Errorf("%s: %w", twin, ErrGone)
 	}
 }
 
+// Present is a check for one request. It is false if the copy's record is gone or changed, as when the bucket has been emptied.
+func (g *Generation) Present(ctx context.Context) bool {
+	return g.archive.load(ctx, g.folder+copyName, new(Copy)) == nil
+}
+
 // explain tells a generation that has been pruned while it was read from one that is damaged.
 func (g *Generation) explain(ctx context.Context, err error) error {
 	twin := &Generation{archive: g.archive, Shard: g.Shard, folder: g.folder, From: g.From}
-	if errors.Is(err, ErrDamaged) && twin.skim(ctx) == nil && !twin.Finished {
+	if ctx = WithoutJournals(ctx); errors.Is(err, ErrDamaged) && twin.skim(ctx) == nil && !twin.Finished {
 		if newest, _ := g.archive.Newest(ctx, g.Shard, Forever); newest != nil && newest.From > g.From {
 			return fmt.Errorf("%s has been pruned: %w", g, ErrGone)
 		}

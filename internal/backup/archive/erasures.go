@@ -76,6 +76,7 @@ func (m *Moment) erasures(ctx context.Context, shard topology.Shard) (map[string
 
 // tombstonesIn returns those of a shard that bear on a generation, which may be of another.
 func (m *Moment) tombstonesIn(ctx context.Context, shard topology.Shard, read *Generation) ([]tombstones, error) {
+	ctx = WithoutJournals(ctx) // which have no erasures
 	generations, err := m.skimmed(ctx, shard)
 	if err != nil {
 		return nil, err

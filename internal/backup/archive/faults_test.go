@@ -91,7 +91,7 @@ func (r *trial) use(writes int) {
 }
 
 // catchUp stores a few entries, of lanes that each writer picks differently. The date stands still until it has all.
-func (r *trial) catchUp(g *Generation) (done bool, err error) {
+func (r *trial) catchUp(j *Journal, g *Generation) (done bool, err error) {
 	var entries []stream.Entry
 	end := g.End
 	for len(entries) < 4 && end.Cursor != r.cursor {
@@ -102,6 +102,9 @@ func (r *trial) catchUp(g *Generation) (done bool, err error) {
 	}
 	if done = end.Cursor == r.cursor; done {
 		end.Date = r.date
+	}
+	if j != nil {
+		return done, j.Append(r.Context(), g, entries, end)
 	}
 	_, err = g.Append(r.Context(), entries, end)
 	return done, err
@@ -117,7 +120,7 @@ func (r *trial) run() {
 			w := &r.writers[r.random.IntN(len(r.writers))]
 			if *w == nil {
 				*w = must(r.archive.Newest(r.Context(), 0, Forever))
-			} else if _, err := r.catchUp(*w); err != nil {
+			} else if _, err := r.catchUp(nil, *w); err != nil {
 				*w = nil
 			}
 		}
@@ -132,7 +135,7 @@ func (r *trial) run() {
 	r.use(6)
 	last := must(r.archive.Newest(r.Context(), 0, Forever))
 	for done := false; !done; {
-		done = must(r.catchUp(last))
+		done = must(r.catchUp(nil, last))
 	}
 }
 

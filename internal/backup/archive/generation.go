@@ -50,6 +50,9 @@ type Generation struct {
 	presumed bool
 	// extents, unless nil, keeps those of the segments that Load had to read.
 	extents map[segmentName]extent
+	// member is set while it is written through a journal. That files its entries with a copy that has the journal's name.
+	member  *member
+	journal string
 }
 
 // A Copy describes a generation's.
@@ -101,6 +104,28 @@ func (e *End) codeFields(c *wire.Codec) {
 
 func (e *End) before(other *End) bool {
 	return cmp.Or(cmp.Compare(e.Date, other.Date), cmp.Compare(e.Cursor.Count(), other.Cursor.Count())) < 0
+}
+
+// merge makes the end go as far as another too.
+func (e *End) merge(other *End) {
+	e.Date, e.Moves = max(e.Date, other.Date), e.Moves.With(other.Moves.list())
+	for id, point := range other.Cursor {
+		if point.Position > e.Cursor[id].Position {
+			e.Cursor[id] = point
+		}
+	}
+}
+
+// A head is the end of a log, and any journal that its writer goes on in.
+type head struct {
+	End
+	Journal string
+}
+
+func (h *head) Code(c *wire.Codec) {
+	if h.End.Code(c); c.Since(journalFormat) {
+		c.String(&h.Journal)
+	}
 }
 
 // index lists a copy's parts.

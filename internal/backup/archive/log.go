@@ -11,24 +11,40 @@ import (
 	"github.com/homestead-db/homestead/internal/storage/store"
 )
 
-// Append stores the entries that follow the generation's End, if any, and moves that. Each object
-// is stored before the one that names it: the list of erasures, then the segment, and then the head.
-func (g *Generation) Append(ctx context.Context, entries []stream.Entry, end End) (bytes int64, err error) {
-	if end.Date = max(end.Date, g.End.Date); len(entries) > 0 {
-		if slices.ContainsFunc(entries, func(e stream.Entry) bool { return !store.WellFormed(e.Effects) }) {
-			return 0, errMalformed
-		}
-		s := &segment{entries, end, g.End.Date}
+// Append stores the entries that follow the generation's End, if any, and moves that.
+func (g *Generation) Append(ctx context.Context, entries []stream.Entry, end End) (bytes int64, _ error) {
+	s, err := g.nextSegment(entries, end)
+	if err != nil {
+		return 0, err
+	} else if g.member == nil {
+		return g.store(ctx, s)
+	} else if bytes, err = g.member.bypass(ctx, s); err == nil {
+		g.End = s.End
+	}
+	return bytes, err
+}
+
+func (g *Generation) nextSegment(entries []stream.Entry, end End) (*segment, error) {
+	if slices.ContainsFunc(entries, func(e stream.Entry) bool { return !store.WellFormed(e.Effects) }) {
+		return nil, errMalformed
+	}
+	end.Date = max(end.Date, g.End.Date)
+	return &segment{entries, end, g.End.Date}, nil
+}
+
+// store puts each object before the one that names it: the list of erasures, then the segment, and then the head.
+func (g *Generation) store(ctx context.Context, s *segment) (bytes int64, err error) {
+	if len(s.Entries) > 0 {
 		name := s.name(g.archive.version())
 		if err = new(s.tombstones()).save(ctx, g, name); err == nil {
 			bytes, err = g.archive.save(ctx, g.folder+logFolder+name, s)
 		}
 	}
 	if err == nil {
-		_, err = g.archive.save(ctx, g.folder+headName, &end)
+		_, err = g.archive.save(ctx, g.folder+headName, &head{s.End, g.journal})
 	}
 	if err == nil {
-		g.End = end
+		g.End = s.End
 	}
 	return bytes, err
 }
@@ -38,26 +54,19 @@ func (g *Generation) Append(ctx context.Context, entries []stream.Entry, end End
 // A lane stops at its first entry that is dated later, or that follows a handoff which is left out.
 // So each partition gets a prefix of its history, whatever the clocks said.
 func (g *Generation) replay(ctx context.Context, at stream.Date, advanced func(int64), visit func(*stream.Entry) error) error {
-	names, err := g.segmentsToEnd(ctx)
-	if err != nil {
-		return err
-	}
 	var stopped [topology.MaxRegions]bool
 	var afterHole string
 	seen, applied := g.Copy.Cursor, g.Copy.Cursor
-	for name, fetched := range g.fetch(ctx, names) {
-		s, err := fetched()
-		if advanced(name.bytes); err != nil {
-			return err
-		} else if !seen.Covers(s.extent().from) { // another writer's may yet lead past it
-			afterHole = cmp.Or(afterHole, name.name)
-			continue
+	take := func(name string, s *segment) error {
+		if !seen.Covers(s.extent().from) { // another writer's may yet lead past it
+			afterHole = cmp.Or(afterHole, name)
+			return nil
 		}
 		for j := range s.Entries {
 			e := &s.Entries[j]
 			if e.Position <= seen[e.Lane].Position {
 				continue
-			} else if around, found := g.undated[name.name]; found && e.Date == 0 && len(e.Effects) > 0 {
+			} else if around, found := g.undated[name]; found && e.Date == 0 && len(e.Effects) > 0 {
 				e.Date = around.From + 1
 			}
 			if seen[e.Lane] = e.Point; stopped[e.Lane] || e.Date > at || e.Position > g.End.Cursor[e.Lane].Position || !applied.Covers(e.After) {
@@ -68,11 +77,39 @@ func (g *Generation) replay(ctx context.Context, at stream.Date, advanced func(i
 				}
 			}
 		}
+		return nil
 	}
-	if !seen.Covers(g.End.Cursor.Positions()) {
+	taken := map[string]bool{}
+	takeLog := func() error {
+		names, err := g.segmentsToEnd(ctx)
+		if err != nil {
+			return err
+		}
+		for name, fetched := range g.fetch(ctx, slices.DeleteFunc(names, func(s segmentName) bool { return taken[s.name] })) {
+			s, err := fetched()
+			if advanced(name.bytes); err == nil {
+				taken[name.name], err = true, take(name.name, s)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	err := takeLog()
+	if err == nil && !seen.Covers(g.End.Cursor.Positions()) && len(g.journals()) > 0 {
+		var pieces []piece
+		if pieces, err = g.journaled(ctx); err == nil {
+			err = takeLog() // which by now has whatever was overwritten
+		}
+		for i := 0; i < len(pieces) && err == nil; i++ {
+			err = take("", &pieces[i].segment)
+		}
+	}
+	if err == nil && !seen.Covers(g.End.Cursor.Positions()) {
 		return g.lacksSegment(afterHole)
 	}
-	return nil
+	return err
 }
 
 func (g *Generation) lacksSegment(before string) error {
@@ -81,7 +118,7 @@ func (g *Generation) lacksSegment(before string) error {
 
 // segmentsToEnd lists those that may have entries up to End, whatever has been stored since.
 func (g *Generation) segmentsToEnd(ctx context.Context) ([]segmentName, error) {
-	names, err := g.segments(ctx, 0)
+	names, _, err := g.segments(ctx, 0)
 	return slices.DeleteFunc(names, func(s segmentName) bool { return s.first >= g.End.Cursor.Count() }), err
 }
 

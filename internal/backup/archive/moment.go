@@ -50,6 +50,7 @@ type Moment struct {
 // At returns the moment of a date, for some partitions or else for all. It looks only at their shards.
 func (a *Archive) At(ctx context.Context, date stream.Date, names [][]byte) (*Moment, error) {
 	m := &Moment{Archive: a, Date: date, names: names, ends: date == Ends, generations: map[topology.Shard]*Generation{}}
+	ctx = surveying(ctx)
 	byShard, moves, err := m.gather(ctx, date)
 	if err != nil {
 		return nil, err

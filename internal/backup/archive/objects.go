@@ -135,8 +135,13 @@ func begin[T any](work func() (T, error)) future[T] {
 
 // inParallel calls f for each number below n, and returns the first error.
 func inParallel(ctx context.Context, n int, f func(ctx context.Context, i int) error) error {
+	return atMost(ctx, parallelReads, n, f)
+}
+
+// atMost is inParallel with so many calls at once.
+func atMost(ctx context.Context, atOnce, n int, f func(ctx context.Context, i int) error) error {
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(parallelReads)
+	group.SetLimit(atOnce)
 	for i := 0; i < n; i++ {
 		group.Go(func() error {
 			if err := ctx.Err(); err != nil {

@@ -15,7 +15,7 @@ const abandonedAfter = stream.Date(24 * time.Hour)
 // Prune deletes those of a shard's generations that no date from the cutoff on needs, but never
 // the newest. It returns them. If dry is set, that is all that it does.
 func (a *Archive) Prune(ctx context.Context, shard topology.Shard, cutoff stream.Date, dry bool) (pruned []*Generation, _ error) {
-	all, err := a.skimmed(ctx, shard)
+	all, err := a.prunable(ctx, shard, cutoff)
 	var newest, next *Generation // next is the first sound one after g
 	for _, g := range slices.Backward(all) {
 		switch {
@@ -42,6 +42,25 @@ func (a *Archive) Prune(ctx context.Context, shard topology.Shard, cutoff stream
 		}
 	}
 	return pruned, err
+}
+
+// prunable skims the generations that begin by the cutoff, and the last ones back to one that is sound. No other bears on pruning.
+func (a *Archive) prunable(ctx context.Context, shard topology.Shard, cutoff stream.Date) ([]*Generation, error) {
+	if a.version() < receiptsFormat {
+		return a.skimmed(ctx, shard)
+	}
+	all, err := a.Generations(ctx, shard)
+	var skimmed []*Generation
+	for i, sound := len(all)-1, false; i >= 0 && err == nil; i-- {
+		if g := all[i]; !sound || g.From <= cutoff {
+			err = g.skim(ctx)
+			skimmed, sound = append(skimmed, g), sound || g.Finished && g.Damage == nil
+		}
+	}
+	if slices.Reverse(skimmed); err != nil {
+		return nil, err
+	}
+	return skimmed, nil
 }
 
 // LatestMoment is Catalog's Latest, for a fraction of the requests: it loads only the generations that have that date.

@@ -125,16 +125,18 @@ func (s *segmentName) extent() (e extent, known bool) {
 	return e, true
 }
 
-// segments lists those that have at least so many entries before them.
-func (g *Generation) segments(ctx context.Context, first uint64) (names []segmentName, _ error) {
+// segments lists those that have at least so many entries before them, and the journals that markers name.
+func (g *Generation) segments(ctx context.Context, first uint64) (names []segmentName, journals []string, _ error) {
 	found, err := g.archive.bucket.List(ctx, g.folder+logFolder, fmt.Sprintf("%016x", first))
 	for _, o := range found {
 		s := segmentName{name: o.Name, bytes: o.Bytes}
 		if _, err := fmt.Sscanf(o.Name, countsLayout, &s.first, new(uint64), &s.date); err == nil {
 			names = append(names, s)
+		} else if journal, marks := markedJournal(o.Name); marks {
+			journals = append(journals, journal)
 		}
 	}
-	return names, err
+	return names, journals, err
 }
 
 // fetch yields some segments in order, and reads ahead.

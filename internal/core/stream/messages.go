@@ -210,7 +210,22 @@ type Hold struct {
 	For time.Duration
 	// Complete is the date up to which the reader has stored every write, for operators to see.
 	Complete Date
+	// Copy lets the scheduled backup's replicas tell who should do the work.
+	Copy CopyStage
 }
+
+// A CopyStage says how a backup stands with its next copy of the shard.
+type CopyStage uint8
+
+// StagesSince is the first format whose holds have one.
+const StagesSince wire.Version = 8
+
+// The stages. Before that a backup always seems to be Copying.
+const (
+	Copying CopyStage = iota
+	Copied
+	CopyDue // and it waits for its turn
+)
 
 // Code implements wire.Value.
 func (h *Hold) Code(c *wire.Codec) {
@@ -218,7 +233,9 @@ func (h *Hold) Code(c *wire.Codec) {
 	c.Require(len(h.Reader) <= maxReaderBytes)
 	h.After.Code(c)
 	wire.Int(c, &h.For)
-	wire.Int(c, &h.Complete)
+	if wire.Int(c, &h.Complete); c.Since(StagesSince) {
+		wire.Int(c, &h.Copy)
+	}
 }
 
 // Held is a hold that a replica has.

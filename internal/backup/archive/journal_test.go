@@ -1,0 +1,161 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+
+	"github.com/homestead-db/homestead/internal/base/wire"
+	"github.com/homestead-db/homestead/internal/core/stream"
+)
+
+// journalTrial runs one on a fake clock.
+func journalTrial(t *testing.T, seed uint64, test func(*trial)) {
+	newShard(t, nil) // the compressor's channels must not be made inside the bubble
+	synctest.Test(t, func(t *testing.T) {
+		r := newTrial(t, seed, wire.Newest)
+		r.use(10)
+		r.copy()
+		test(r)
+	})
+}
+
+// resume returns the newest generation, for a writer.
+func (r *trial) resume() (*Generation, error) {
+	g, err := r.archive.Newest(r.Context(), 0, Forever)
+	if err == nil {
+		err = errors.Join(g.Damage, g.Settle(r.Context()))
+	}
+	return g, err
+}
+
+// keepUp makes some writes, and stores all that a generation lacks.
+func (r *trial) keepUp(j *Journal, g *Generation, writes int) {
+	r.use(writes)
+	for done := false; !done; {
+		done = must(r.catchUp(j, g))
+	}
+}
+
+func (r *trial) objects(within string) (names []string) {
+	r.bucket.Edit(func(all map[string][]byte) {
+		names = slices.DeleteFunc(slices.Sorted(maps.Keys(all)), func(name string) bool { return !strings.Contains(name, within) })
+	})
+	return names
+}
+
+func TestWhatAJournalHasTakenIsRestoredWhateverBefallsItsWriters(t *testing.T) {
+	for seed := range uint64(16) {
+		journalTrial(t, seed, func(r *trial) {
+			journals := []*Journal{NewJournal(), NewJournal(), NewJournal()}
+			stored := r.date
+			for range 12 {
+				for range 30 {
+					if r.bucket.random = nil; r.random.IntN(3) == 0 {
+						r.bucket.random = r.random
+					}
+					r.use(r.random.IntN(2))
+					i := r.random.IntN(1 + int(seed)%len(r.writers))
+					g, err := r.writers[i], error(nil)
+					if g == nil {
+						r.writers[i], err = r.resume()
+					} else if _, err = r.catchUp(journals[i], g); err == nil {
+						stored = max(stored, g.End.Date)
+					} else if r.random.IntN(2) == 0 {
+						_ = g.Leave(r.Context())
+					} else {
+						journals[i] = NewJournal() // its process has died
+					}
+					if errors.Is(err, errFault) {
+						r.writers[i] = nil
+					} else {
+						r.check(err)
+					}
+				}
+				r.bucket.random = nil
+				r.land()
+				if catalog := must(r.archive.Catalog(r.Context())); catalog.Latest() < stored || catalog.Damage() != nil {
+					r.Fatalf("seed %d: the backup reaches %d and not %d (%v)", seed, catalog.Latest(), stored, catalog.Damage())
+				}
+				if !slices.ContainsFunc(slices.Collect(maps.Values(r.erasedAt)), func(at stream.Date) bool { return at > stored }) {
+					r.check(r.restores(stored, stored, "amid faults"))
+				}
+			}
+			r.keepUp(NewJournal(), must(r.resume()), 5)
+			r.check(r.audit("after the faults"))
+
+			r.check(r.archive.PruneJournals(r.Context(), r.date+2*abandonedAfter))
+			if left := r.objects(journalsFolder); len(left) > 0 {
+				r.Errorf("seed %d: pruning has left %q", seed, left)
+			}
+			r.check(r.audit("after pruning"))
+		})
+	}
+}
+
+func TestTheLossOfAnyObjectOfAJournalIsNamedOrCostsNothing(t *testing.T) {
+	journalTrial(t, 1, func(r *trial) {
+		j, g := NewJournal(), must(r.resume())
+		for own := g; own.End == g.End || r.date < g.From+100e6; own = must(r.archive.Newest(WithoutJournals(r.Context()), 0, Forever)) {
+			r.keepUp(j, g, 1)
+		}
+		r.check(r.audit("with nothing lost"))
+		names := append(r.objects(journalsFolder), r.objects(markerPrefix)...)
+		if len(names) != slots+1 {
+			r.Fatalf("the journal has %q", names)
+		}
+		for _, name := range names {
+			var data []byte
+			r.bucket.Edit(func(all map[string][]byte) {
+				data = all[name]
+				delete(all, name)
+			})
+			if damage := r.audit("without " + name); (damage == nil) != strings.Contains(name, markerPrefix) {
+				r.Errorf("the loss of %s gives %v", name, damage)
+			}
+			r.bucket.Edit(func(all map[string][]byte) { all[name] = data })
+		}
+		if r.check(g.Leave(r.Context())); len(r.objects(journalsFolder))+len(r.objects(markerPrefix)) > 0 {
+			r.Error("the journal has outlasted its last generation")
+		}
+		r.check(r.audit("after its writer has left"))
+	})
+}
+
+func TestAMomentIsReadAfterItsPagesHaveBeenOverwritten(t *testing.T) {
+	journalTrial(t, 2, func(r *trial) {
+		j, g := NewJournal(), must(r.resume())
+		for i := range 3 * slots {
+			r.date += 1e6
+			r.write(0, "", "SET", fmt.Sprint("key", i), i)
+			r.keepUp(j, g, 0)
+		}
+		m := must(r.archive.At(r.Context(), Latest, nil))
+		count := func() (partitions int) {
+			r.check(m.Each(context.Background(), 0, func(p *Partition) error {
+				if strings.HasPrefix(string(p.Name), "key") {
+					partitions++
+				}
+				return nil
+			}))
+			return partitions
+		}
+		for lap := range 3 {
+			if got := count(); got != 3*slots {
+				r.Errorf("after %d laps the moment has %d users", lap, got)
+			}
+			for i := range slots {
+				r.write(0, "", "SET", fmt.Sprint("key", lap, "-", i), i)
+				r.keepUp(j, g, 0)
+			}
+		}
+		if segments := len(r.objects(logFolder)); segments > 12 {
+			r.Errorf("six laps have made %d segments", segments)
+		}
+	})
+}

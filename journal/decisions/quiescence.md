@@ -1,0 +1,40 @@
+# Quiescent replicas
+
+## The problem
+
+96 nodes with 512 shards were not ready after 108 s on six cores. On twenty they were ready in 6.9 s, for 111 core-seconds, and then used 10.9 cores while idle. So the founding was not slow. It was starved by the heartbeats of the cells that it had already formed.
+
+A follower ran 40 times a second and a leader about 90, each time with cold caches. That was half of the profile. The other half was each node's own wake-ups.
+
+## Options
+
+Only the last was built.
+
+| Option | Against it |
+|---|---|
+| Stop the heartbeats, and let the leases lapse | The first read would need a trip to every other region, and a takeover could not start from a lease's end. |
+| Longer leases for idle cells | A takeover would take as much longer. |
+| Leases between nodes, which all their cells share | It is a second protocol to prove, and a cell could not withdraw by itself. |
+| Leave out what a message repeats | It saves bytes, but the cost is in running the replica. |
+| **The host repeats the last message for the replica** | A repeat means what the whole message would, so the protocol is unchanged, and each replica decides by itself. |
+
+A repeat has a digest and three times. The host keeps the last from each contact, and the replica takes those in before it next runs. The host wakes it when any is late, well before a timeout, and once a second in any case.
+
+## Measurements
+
+On twenty cores of a host that other work kept at a load of 35 to 50, with folders in memory. Each is one run.
+
+MEASURED
+
+## What went wrong
+
+- The directory's manager counts on a claim at every tick, and a quiescent leader's lease seemed to have ended.
+- A leader judged its members by measures that were a second old. It now asks at one heartbeat, and judges at the next.
+- A slow leader was judged only once a second, and `TestLeadThatSlowsWhoeverHasItSeldomMoves` had 28 handovers against a limit of 25. One that may be found ill now stays awake. Ten seeds then gave 20 to 29, and 20 to 28 without any quiescence.
+- Reading found that taking in the repeats published a view. After a suspension that would have been in the new era, with the old lease.
+
+## What it costs
+
+- The first read after a lull finds the view lapsed, and waits for a run of its shard. That takes no message.
+- Timers that are not leases, such as the sweep's, are up to a second late in an idle cell.
+- While a member or a region is down, its cells do not quiesce.
