@@ -22,9 +22,14 @@ A repeat has a digest and three times. The host keeps the last from each contact
 
 ## Measurements
 
-On twenty cores of a host that other work kept at a load of 35 to 50, with folders in memory. Each is one run.
+On twenty cores of a host that other work kept at a load of 35 to 140, with folders in memory. Each is one run.
 
-MEASURED
+| 96 nodes, 512 shards | Ready | Idle cores | Bytes a second | 3,000 users of a dead region are written |
+|---|--:|--:|--:|--:|
+| Before | 6.9 s | 10.9 | 70 MB | |
+| After | 6.3 s | 5.3 | 25 MB | 1.5 s |
+
+**The aim of 2.5 cores is missed.** 24 nodes with only six shards took 0.73 cores, so 96 need 2.9 before they hold anything. That is some 170 wake-ups a second for each, half of whose cost is in the kernel.
 
 ## What went wrong
 
