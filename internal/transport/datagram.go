@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/klauspost/reedsolomon"
 )
@@ -57,19 +58,20 @@ func (l layout) appendBlock(to, shards [][]byte, block int) [][]byte {
 	return to
 }
 
-var codes sync.Map // data shards -> reedsolomon.Encoder
+// codes are by the number of data shards.
+var codes [maxDataShards + 1]atomic.Pointer[reedsolomon.Encoder]
 
 func (l layout) code() reedsolomon.Encoder {
-	code, ok := codes.Load(l.data)
-	if !ok {
-		made, err := reedsolomon.New(l.data, l.parity,
-			reedsolomon.WithCauchyMatrix(), reedsolomon.WithMaxGoroutines(1), reedsolomon.WithInversionCache(false))
-		if err != nil {
-			panic(err) // layoutOf gives only valid counts
-		}
-		code, _ = codes.LoadOrStore(l.data, made)
+	if code := codes[l.data].Load(); code != nil {
+		return *code
 	}
-	return code.(reedsolomon.Encoder)
+	made, err := reedsolomon.New(l.data, l.parity,
+		reedsolomon.WithCauchyMatrix(), reedsolomon.WithMaxGoroutines(1), reedsolomon.WithInversionCache(false))
+	if err != nil {
+		panic(err) // layoutOf gives only valid counts
+	}
+	codes[l.data].Store(&made)
+	return made
 }
 
 // A datagramHeader precedes each shard, after datagramVersion.
@@ -148,18 +150,32 @@ type shredder struct {
 // shredders are shared, so that no connection keeps the memory of its largest frame.
 var shredders = sync.Pool{New: func() any { return new(shredder) }}
 
-// shred returns shards that lie in the frame, as far as it fills them.
+// vectorBytes are coded at a time. Any fewer take a loop over every pair of shards, which costs more than all the rest.
+const vectorBytes = 64
+
+// shred returns shards that lie in the frame, as far as it fills them. Each byte of parity depends only on those at
+// its own offset, so they are coded together with what follows them, up to a whole vector.
 func (s *shredder) shred(frame []byte) [][]byte {
 	l := layoutOf(len(frame))
-	whole := len(frame) - len(frame)%l.shardBytes
-	rest := l.shards()*l.shardBytes - whole
+	width, data := piecesOf(l.shardBytes, vectorBytes)*vectorBytes, l.blocks*l.data
+	for s.shards = s.shards[:0]; len(frame) >= width && len(s.shards) < data; frame = frame[l.shardBytes:] {
+		s.shards = append(s.shards, frame[:width])
+	}
+	rest := (l.shards() - len(s.shards)) * width
 	s.memory = slices.Grow(s.memory[:0], rest)[:rest]
-	clear(s.memory[copy(s.memory, frame[whole:]) : l.blocks*l.data*l.shardBytes-whole])
-	s.shards = slices.AppendSeq(s.shards[:0], slices.Chunk(frame[:whole], l.shardBytes))
-	s.shards = slices.AppendSeq(s.shards, slices.Chunk(s.memory, l.shardBytes))
+	for shard := range slices.Chunk(s.memory, width) {
+		if s.shards = append(s.shards, shard); len(s.shards) <= data {
+			n := copy(shard[:l.shardBytes], frame)
+			clear(shard[n:])
+			frame = frame[n:]
+		}
+	}
 	for block := range l.blocks {
 		s.block = l.appendBlock(s.block[:0], s.shards, block)
 		_ = l.code().Encode(s.block) // fails only if they differ in size
+	}
+	for i := range s.shards {
+		s.shards[i] = s.shards[i][:l.shardBytes]
 	}
 	return s.shards
 }
@@ -177,6 +193,7 @@ type assembly struct {
 	shards     [][]byte // into memory; empty while missing
 	missing    []int    // shards, by block
 	incomplete int      // blocks
+	patched    bool     // some parity has been taken
 }
 
 // add returns the frame, if this shard completes it.
@@ -189,12 +206,12 @@ func (a *assembler) add(h datagramHeader, shard []byte) (frame []byte, ok bool) 
 	if h.frameHeader != f.frameHeader || f.incomplete == 0 || f.missing[block] == 0 || len(f.shards[h.index]) > 0 {
 		return nil, false
 	}
-	f.shards[h.index] = append(f.shards[h.index], shard...)
+	f.shards[h.index], f.patched = append(f.shards[h.index], shard...), f.patched || int(h.index) >= l.blocks*l.data
 	if f.missing[block]--; f.missing[block] > 0 {
 		return nil, false
 	}
 	// This fills the room of the missing shards.
-	if l.code().ReconstructData(l.appendBlock(make([][]byte, 0, l.data+l.parity), f.shards, block)) != nil {
+	if f.patched && l.code().ReconstructData(l.appendBlock(make([][]byte, 0, l.data+l.parity), f.shards, block)) != nil {
 		return nil, false
 	}
 	if f.incomplete--; f.incomplete > 0 {
@@ -207,7 +224,7 @@ func (a *assembler) add(h datagramHeader, shard []byte) (frame []byte, ok bool) 
 
 func (f *assembly) begin(h frameHeader, l layout) {
 	clear(f.shards)
-	*f = assembly{h, make([]byte, l.shards()*l.shardBytes), f.shards[:0], f.missing[:0], l.blocks}
+	*f = assembly{h, make([]byte, l.shards()*l.shardBytes), f.shards[:0], f.missing[:0], l.blocks, false}
 	for room := range slices.Chunk(f.memory, l.shardBytes) {
 		f.shards = append(f.shards, room[:0])
 	}
