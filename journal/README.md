@@ -90,12 +90,14 @@ This index is generated from the files' titles, by `go test ./test/manual -updat
 - [Sharing out open files](decisions/open-files.md)
 - [Orders that change, and big sellers](decisions/orders-that-change.md)
 - [Overload: a window, not a rate](decisions/overload.md)
+- [Pacing a flood](decisions/pacing-a-flood.md)
 - [Upkeep has a pace of its own](decisions/pacing-upkeep.md)
 - [Packet loss between regions](decisions/packet-loss.md)
 - [Packs](decisions/packs.md)
 - [The parts of a connection](decisions/parts-of-a-connection.md)
 - [Reads that are passed on](decisions/passed-on-reads.md)
 - [A write costs its change](decisions/patches.md)
+- [What nobody waits for shares a frame, a sync or a wake-up](decisions/patient-messages.md)
 - [Plain reads](decisions/plain-reads.md)
 - [One window for the whole process](decisions/process-window.md)
 - [Pub/sub across regions](decisions/pubsub.md)
@@ -111,6 +113,7 @@ This index is generated from the files' titles, by `go test ./test/manual -updat
 - [Finding a hot user or a slow command](decisions/seeing-inside.md)
 - [When a connection sheds load](decisions/shedding.md)
 - [Short queues in a flood](decisions/short-queues-in-a-flood.md)
+- [A shrunken collection moves to new keys](decisions/shrunken-collections.md)
 - [Sick leaders: one comparison, by the same measure on every member](decisions/sick-leaders.md)
 - [Silent holders: serve a confirmed write, or wait](decisions/silent-holders.md)
 - [What the simulation found](decisions/simulation.md)
@@ -131,6 +134,7 @@ This index is generated from the files' titles, by `go test ./test/manual -updat
 - [Twins: one holder for each name](decisions/twins.md)
 - [Give caches half of a large machine](decisions/warm-followers.md)
 - [Warnings that stood in for a safe default](decisions/warnings-and-defaults.md)
+- [A `WATCH` is kept in its cell](decisions/watches-in-their-cell.md)
 - [Wait where two histories look alike, and count a folder only where it last served](decisions/where-a-folder-counts.md)
 - [Three full replicas, not two and a witness](decisions/witness.md)
 - [A write-back layer in front of Pebble](decisions/write-back-store.md)
@@ -160,7 +164,9 @@ This index is generated from the files' titles, by `go test ./test/manual -updat
 
 ## Reviews
 
+- [The audit trail, pub/sub and the carts' commands, against what was asked](reviews/adopters-gaps.md)
 - [Does verify catch a broken build?](reviews/broken-builds.md)
+- [The scripts of the fixed losses, three times each](reviews/fault-scripts-of-the-fixed-losses.md)
 - [Tests that failed on a busy host](reviews/flaky-tests.md)
 - [A second checker that shares no code](reviews/independent-check.md)
 - [A second reading of the tests that were made less strict](reviews/loosened-tests.md)
@@ -307,8 +313,10 @@ This index is generated from the files' titles, by `go test ./test/manual -updat
 - [The Go client kept to a dead region's gateway](bugs/clients/go-client-keeps-to-a-gateway.md)
 - [The Go client misjudged a frozen region, a settled write and closed connections](bugs/clients/go-client-misjudges.md)
 - [The Go client never left a cut-off region if its user had patterns](bugs/clients/go-client-with-patterns-stays.md)
+- [On their defaults, go-redis and rueidis keep an old slot map](bugs/clients/go-clients-keep-an-old-map.md)
 - [go-redis's unawaited writes change places when a lead moves](bugs/clients/go-redis-async-writes-are-reordered.md)
 - [With ioredis's `keyPrefix`, a guard tested another key than the write changed](bugs/clients/guard-misses-the-prefix.md)
+- [Pipelines that keep halting outlasted a stop](bugs/clients/halting-pipelines-outlast-a-stop.md)
 - [An asyncio client that was idle through a restart repeated its next burst](bugs/clients/idle-asyncio-client-repeats-a-burst.md)
 - [An idle gateway's first write to each shard ended in `UNKNOWN` after its region had died](bugs/clients/idle-gateway-misses-its-regions-death.md)
 - [A SIGTERM split the pipeline of a client that had opened with `info`](bugs/clients/info-first-repeats-a-pipeline.md)
@@ -438,6 +446,7 @@ This index is generated from the files' titles, by `go test ./test/manual -updat
 - [After a gap, `XGROUP SETID 0` skipped the entries that were left](bugs/events/setid-skips-entries.md)
 - [`--at end` could lose a send or its debit](bugs/events/shards-ends-break-a-send.md)
 - [A pop with a short timeout took a job 4 s later](bugs/events/short-pop-outlasts-its-timeout.md)
+- [Workers that shuffled their queues got errors](bugs/events/shuffled-queues.md)
 - [One large send stopped all payments to a user](bugs/events/slow-link-blocks-sends.md)
 - [One large key stopped a snapshot](bugs/events/slow-link-stops-a-snapshot.md)
 - [One slow link stopped all of a shard's feeds](bugs/events/slow-link-stops-all-feeds.md)
@@ -529,6 +538,7 @@ This index is generated from the files' titles, by `go test ./test/manual -updat
 - [A pause of one reactor could be taken for shorter than it was](bugs/load/one-reactor-stands-still.md)
 - [Overloaded followers replace a dead leader a little late](bugs/load/overloaded-failover-is-late.md)
 - [Repeats over UDP kept a link full](bugs/load/repeats-keep-a-link-full.md)
+- [Slow commits made a takeover begin again](bugs/load/slow-commits-restart-a-takeover.md)
 - [A slow leader seemed well, and lost its lane](bugs/load/slow-leader-seemed-well.md)
 - [An orderly stop gave another node's client `UNKNOWN`](bugs/load/slow-write-at-a-handover.md)
 - [One client's writes at an old primary had another's refused for good](bugs/load/stale-writer-starves-a-slot.md)
