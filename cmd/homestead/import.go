@@ -37,9 +37,10 @@ type importFlags struct {
 func newImportCommand() *cobra.Command {
 	var f importFlags
 	cmd := &cobra.Command{
-		Use:   "import --from redis://HOST:PORT|FILE.rdb --addr NODE",
-		Short: "Copy the keys of a Valkey, a Redis, an RDB file or another Homestead into a cluster",
-		Long: `Copy the keys of a Valkey, a Redis, an RDB file or another Homestead into a cluster.
+		Use:   "import --from redis://HOST:PORT|FILE --addr NODE",
+		Short: "Copy the keys of a Valkey, a Redis, a file or another Homestead into a cluster",
+		Long: `Copy the keys of a Valkey, a Redis, an RDB file, a file of JSON lines as export
+writes them, or another Homestead into a cluster.
 
 It first reads the whole source, and lists what it cannot take. If there is any
 such key, or one that the cluster already has, it writes nothing. Then it copies
@@ -56,7 +57,7 @@ If it is interrupted, run the same command again.`,
 	f.cluster.addFlags(cmd)
 	flags := cmd.Flags()
 	flags.Lookup("user").Usage = "the `name` of a user with the write right; the password comes from $" + passwordVariable + ", or else standard input"
-	flags.StringVar(&f.from, "from", "", "an RDB file, or the `URL` of any node: redis://[USER@]HOST:PORT, or rediss:// for TLS; the password comes from $"+sourcePasswordVariable)
+	flags.StringVar(&f.from, "from", "", "a file of RDB or JSON lines, or the `URL` of any node: redis://[USER@]HOST:PORT, or rediss:// for TLS; the password comes from $"+sourcePasswordVariable)
 	cobra.CheckErr(cmd.MarkFlagRequired("from"))
 	flags.StringVar(&f.caFile, "from-ca-file", "", "trust the authority in this `file` for the source's TLS")
 	flags.IntVar(&f.Database, "db", 0, "the `number` of the source's database")
@@ -131,11 +132,9 @@ func (f *importFlags) openSource(ctx context.Context) (closeSource func() error,
 		if err != nil {
 			return nil, fmt.Errorf("--from takes a file, or a URL such as redis://HOST:PORT: %w", err)
 		}
-		source, name, err := ingest.FromFile(file)
-		if err != nil {
+		if err := f.UseFile(file); err != nil {
 			return nil, errors.Join(err, file.Close())
 		}
-		f.SourceName, f.OpenSource = name, func() (ingest.Source, error) { return source, nil }
 		return file.Close, nil
 	}
 	options, err := f.sourceOptions()

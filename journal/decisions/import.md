@@ -24,6 +24,29 @@ This first design [did overwrite](../bugs/transfer/import-overwrites-a-new-key.m
 
 The comparison repairs nothing. An operator may have switched the application over at the cut-over, and a repair would undo its writes.
 
+## A short cut-over
+
+The cut-over walked every key, with the application stopped: a minute for five million, and an estimated 55 for a large shop. That was because [notices alone once gave a false verdict](../bugs/transfer/follow-misses-consumer-groups.md). Now the walk comes before `Following`, and notices keep its result true. Each way in which it could go stale has its own answer:
+
+| What could be missed | Answer |
+|---|---|
+| The source fails to tell of some kind of change | The walk tests the notices: a key that differs must be explained by one, or the cut-over walks again. It also checks the source's count, and a sample of 10,000 keys. A rare silent change after the walk that keeps the count would pass, and that is the price. |
+| Consumer groups, which never have a notice | Streams with groups are read again. The others are only if the source's counts of `XGROUP CREATE` or `XSETID` have moved. |
+| Another client changes a copy | The import reads the cluster's stream too. Its own writes come back that way, so each is read back. Without the `admin` right it walks as before. |
+| A writer has not stopped | A long walk used to catch that. Now the source must be still for a second, which is most of the cut-over. |
+
+A digest of each side would need no trust in notices, but `DEBUG DIGEST` blocks the source while it reads every key, and managed services refuse it. Walking again and again while following would load the source for days, and still leave the last changes to notices.
+
+The source's count is now kept for each name, as notices change it. Keys go on expiring, so it is taken on both sides of the source's own. My first version took it only before, and a hash that went in between stood in for a hidden key, which `TestAnImportsVerdictIsTrue` caught. My second read those hashes through the workers, whose deletions wait 200 ms for a survey, and so never found a still moment.
+
+## State on disk
+
+Claims and the comparison's sets were Go maps. They are now one extendible hash table for each worker, in unlinked files, which the state file fills again on a resumption. So that file's format and its safety are as they were. Pebble was not tried: the lookups are random and need no order or durability. A mapped file would count as the process's memory.
+
+## JSON lines
+
+`import` reads what `export` writes, so `jq` can bring in any store's data. Reading DynamoDB's own format would mean choosing keys and tags for the user. Go's decoder turns bad UTF-8 and half a surrogate pair into U+FFFD, and passes over unknown fields, so each of those is checked for: a misspelt `expires_at` would make a key last for ever.
+
 ## Homes
 
 A write draws an idle partition to the writer's region, and so does a plain read. So the import reads with `READ bounded`, and moves homes after its last write.

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -114,12 +115,16 @@ func BenchmarkImport(b *testing.B) {
 	run := w.startTool(b.TempDir(), "import", "--from", "redis://"+source.Addr, "--addr", w.addr(usWest), "--follow")
 	w.timeStep("checking", keys, "keys", func() { run.await("Every key can be imported") })
 	w.fault("kill", "us-west-2")
-	w.timeStep("copying", keys, "keys", func() { run.await("Following.") })
+	w.timeStep("copying", keys, "keys", func() { run.await("Comparing") })
+	w.timeStep("comparing", keys, "keys", func() { run.await("Following.") })
+	run.await("Following:")
 	stop()
 	writing.Wait()
 	_, _ = io.WriteString(run.input, "\n")
-	w.timeStep("comparing", keys, "keys", func() { run.expect(true, "The cluster equals the source.") })
-	fmt.Printf("the import's own CPU: %.1f s\n", (run.ProcessState.UserTime() + run.ProcessState.SystemTime()).Seconds())
+	w.timeStep("cutting over", keys, "keys", func() { run.await(equals) })
+	w.timeStep("ending", keys, "keys", func() { run.expect(true) })
+	fmt.Printf("the import's own CPU: %.1f s, and memory: %d MB\n", (run.ProcessState.UserTime() + run.ProcessState.SystemTime()).Seconds(),
+		run.ProcessState.SysUsage().(*syscall.Rusage).Maxrss*1024/1e6)
 	w.timeStep("exporting", keys, "keys", func() { w.exportInto(again) })
 
 	digest := func(s *valkeytest.Server) string {

@@ -38,6 +38,9 @@ type File struct {
 	version int
 }
 
+// ErrNotAFile is OpenFile's error for something else.
+var ErrNotAFile = errors.New("it is not an RDB file, which begins with REDIS or VALKEY and a version")
+
 // OpenFile checks a file's header, and reads it through for its checksum.
 func OpenFile(r io.ReaderAt, size int64) (*File, error) {
 	var first [headerBytes]byte
@@ -46,7 +49,7 @@ func OpenFile(r io.ReaderAt, size int64) (*File, error) {
 	}
 	match := header.FindSubmatch(first[:])
 	if match == nil {
-		return nil, errors.New("it is not an RDB file, which begins with REDIS or VALKEY and a version; if it is compressed, unpack it first")
+		return nil, ErrNotAFile
 	}
 	version, _ := strconv.Atoi(string(match[1]) + string(match[2])) // which are digits
 	if version > lastVersion {

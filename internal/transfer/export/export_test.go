@@ -26,7 +26,7 @@ func TestLinesOfJSON(t *testing.T) {
 	} {
 		var out strings.Builder
 		e.Key = []byte("k{u}")
-		if err := writeJSON(&out, &e, "west"); err != nil || out.String() != want+"\n" {
+		if err := Formats["jsonl"](&out, &e, "west"); err != nil || out.String() != want+"\n" {
 			t.Errorf("got %s (%v), want %s", &out, err, want)
 		}
 	}

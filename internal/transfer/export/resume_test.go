@@ -94,7 +94,7 @@ func TestAResumedExportLeavesOutAUserWhoWasErasedMeanwhile(t *testing.T) {
 func TestAnExportNamesAUserWhoHasNoKey(t *testing.T) {
 	a := newBackup(t)
 	names := [][]byte{[]byte("a"), []byte("A")}
-	o := Options{Moment: surely(a.At(t.Context(), 2, names)), Expected: names, Format: writeJSON, Log: io.Discard}
+	o := Options{Moment: surely(a.At(t.Context(), 2, names)), Expected: names, Format: Formats["jsonl"], Log: io.Discard}
 	if err := Run(t.Context(), o, ToStream(io.Discard)); err == nil || !strings.Contains(err.Error(), `"A"`) {
 		t.Errorf("the export gives %v", err)
 	}

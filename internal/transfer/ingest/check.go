@@ -62,6 +62,9 @@ func (p *pass) check(ctx context.Context) error {
 }
 
 func (j *job) checkHomes(partitions *set[uint64]) error {
+	if j.fileHomes != nil { // each of which has a key
+		return nil
+	}
 	var strangers []string
 	var matched, passed int
 	err := j.eachHome(func(name []byte, _ string) error {

@@ -29,10 +29,16 @@ type worker struct {
 	mu      sync.Mutex
 	changed sync.Cond
 	order   []string
-	waiting map[string]*reading
+	waiting map[string]queued
 	bytes   int // of the items that wait
 	// added and finished count keys, which are worked on in their order.
 	added, finished int
+}
+
+// A queued key has yet to be read, unless it comes with its item.
+type queued struct {
+	item    *reading
+	noticed bool
 }
 
 func startCrew(ctx context.Context, read reader, work func(context.Context, []*reading) error) *crew {
@@ -40,7 +46,7 @@ func startCrew(ctx context.Context, read reader, work func(context.Context, []*r
 	c.ctx, c.fail = context.WithCancelCause(ctx)
 	for i := range c.workers {
 		w := &c.workers[i]
-		w.changed.L, w.waiting = &w.mu, map[string]*reading{}
+		w.changed.L, w.waiting = &w.mu, map[string]queued{}
 		context.AfterFunc(c.ctx, func() { w.when(c.ctx, func() bool { return true }, func() {}) })
 		c.running.Go(func() { c.fail(c.run(w)) })
 	}
@@ -66,24 +72,28 @@ func (w *worker) when(ctx context.Context, ready func() bool, act func()) {
 // add queues a key of a walk, once there is room.
 func (c *crew) add(key string, item *reading) error {
 	w := c.workerOf(key)
-	w.when(c.ctx, func() bool { return len(w.order) < 2*longestBatch && w.bytes < batchBytes }, func() { w.add(key, item) })
+	w.when(c.ctx, func() bool { return len(w.order) < 2*longestBatch && w.bytes < batchBytes }, func() { w.add(key, queued{item: item}) })
 	return context.Cause(c.ctx)
 }
 
 // notice queues a key that has changed. It never waits, as the source would have to keep the notices meanwhile.
-func (c *crew) notice(key string) {
+func (c *crew) notice(key string) { c.push(key, queued{noticed: true}) }
+
+// recheck does so for a key of which the source has said nothing.
+func (c *crew) recheck(key string) { c.push(key, queued{}) }
+
+func (c *crew) push(key string, q queued) {
 	w := c.workerOf(key)
-	w.when(c.ctx, func() bool { return true }, func() { w.add(key, nil) })
+	w.when(c.ctx, func() bool { return true }, func() { w.add(key, q) })
 }
 
 func (c *crew) workerOf(key string) *worker { return &c.workers[xxhash.Sum64String(key)%load.Workers] }
 
-func (w *worker) add(key string, item *reading) {
-	if _, waits := w.waiting[key]; waits {
-		return
-	}
-	if w.waiting[key], w.order, w.added = item, append(w.order, key), w.added+1; item != nil {
-		w.bytes += load.Size(&item.Value)
+func (w *worker) add(key string, q queued) {
+	if earlier, waits := w.waiting[key]; waits {
+		w.waiting[key] = queued{earlier.item, earlier.noticed || q.noticed}
+	} else if w.waiting[key], w.order, w.added = q, append(w.order, key), w.added+1; q.item != nil {
+		w.bytes += load.Size(&q.item.Value)
 	}
 }
 
@@ -104,8 +114,9 @@ func (c *crew) drain() error {
 func (c *crew) run(w *worker) error {
 	for most := firstBatch; ; {
 		var unread [][]byte
+		var noticed []bool
 		var items []*reading
-		w.when(c.ctx, func() bool { return len(w.order) > 0 }, func() { unread, items = w.take(most) })
+		w.when(c.ctx, func() bool { return len(w.order) > 0 }, func() { unread, noticed, items = w.take(most) })
 		if c.ctx.Err() != nil {
 			return nil
 		}
@@ -113,6 +124,9 @@ func (c *crew) run(w *worker) error {
 			read, err := c.read(c.ctx, unread)
 			if items = append(items, read...); err != nil {
 				return err
+			}
+			for i, r := range read {
+				r.noticed = noticed[i]
 			}
 		}
 		taken, bytes := len(items), 1
@@ -127,16 +141,16 @@ func (c *crew) run(w *worker) error {
 	}
 }
 
-func (w *worker) take(most int) (unread [][]byte, items []*reading) {
+func (w *worker) take(most int) (unread [][]byte, noticed []bool, items []*reading) {
 	n := min(most, len(w.order))
 	for _, key := range w.order[:n] {
-		if item := w.waiting[key]; item == nil {
-			unread = append(unread, []byte(key))
+		if q := w.waiting[key]; q.item == nil {
+			unread, noticed = append(unread, []byte(key)), append(noticed, q.noticed)
 		} else {
-			items, w.bytes = append(items, item), w.bytes-load.Size(&item.Value)
+			items, w.bytes = append(items, q.item), w.bytes-load.Size(&q.item.Value)
 		}
 		delete(w.waiting, key)
 	}
 	w.order = w.order[n:]
-	return unread, items
+	return unread, noticed, items
 }

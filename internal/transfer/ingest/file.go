@@ -3,40 +3,76 @@ package ingest
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"io"
 	"os"
+	"strings"
+	"unique"
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/homestead-db/homestead/internal/base/partition"
 	"github.com/homestead-db/homestead/internal/base/progress"
 	"github.com/homestead-db/homestead/internal/redis/rdb"
+	"github.com/homestead-db/homestead/internal/transfer/jsonl"
 	"github.com/homestead-db/homestead/internal/transfer/load"
 )
 
-// FromFile returns the source that is an RDB file, whose checksum it verifies, and a name for its content.
-func FromFile(file *os.File) (source Source, name string, err error) {
+// UseFile makes the source an RDB file or one of JSON lines, which it reads through for damage. It needs the Tags. Unless
+// there are Homes, it takes any that the file has.
+func (o *Options) UseFile(file *os.File) error {
 	info, err := file.Stat()
 	if err != nil {
-		return nil, "", err
+		return err
 	} else if !info.Mode().IsRegular() {
-		return nil, "", fmt.Errorf("%s is not a regular file", file.Name())
+		return fmt.Errorf("%s is not a regular file", file.Name())
 	}
-	sum := sha256.New()
-	content, err := rdb.OpenFile(file, info.Size())
+	f, sum := &fileSource{file: file, opened: info}, sha256.New()
+	if f.content, err = rdb.OpenFile(file, info.Size()); errors.Is(err, rdb.ErrNotAFile) {
+		f.content, err = o.openLines(file, info.Size())
+	}
 	if err == nil {
 		_, err = io.Copy(sum, file)
 	}
 	if err != nil {
-		return nil, "", fmt.Errorf("%s: %w", file.Name(), err)
+		return fmt.Errorf("%s: %w", file.Name(), err)
 	}
-	return &fileSource{file: file, opened: info, content: content}, fmt.Sprintf("%x", sum.Sum(nil)), nil
+	o.SourceName, o.OpenSource = fmt.Sprintf("%x", sum.Sum(nil)), func() (Source, error) { return f, nil }
+	return nil
+}
+
+func (o *Options) openLines(file *os.File, size int64) (content, error) {
+	homes := map[string]unique.Handle[string]{}
+	lines, err := jsonl.OpenFile(file, size, func(key []byte, home string) error {
+		if home == "" || o.Homes != "" {
+			return nil
+		}
+		name := string(partition.Of([]byte(o.Tags.nameOf(string(key)))))
+		if earlier, twice := homes[name]; twice && !strings.EqualFold(earlier.Value(), home) {
+			return fmt.Errorf("%.100q was given the home %.100q on an earlier line; --homes would take the place of all these", name, earlier.Value())
+		}
+		homes[name] = unique.Make(home)
+		return nil
+	})
+	if errors.Is(err, jsonl.ErrNotAFile) {
+		err = fmt.Errorf("%w, and %w; if it is compressed, unpack it first", rdb.ErrNotAFile, err)
+	} else if len(homes) > 0 {
+		o.Homes, o.fileHomes = file.Name(), homes
+	}
+	return lines, err
+}
+
+// content is that of a file, which can be read any number of times.
+type content interface {
+	Size() int64
+	Each(visit func(*rdb.Item) error) error
 }
 
 type fileSource struct {
 	file    *os.File
 	opened  os.FileInfo
-	content *rdb.File
+	content content
 	counts  map[int]load.Count
 	// tagged has the hashes of the keys whose names --tag could give to another.
 	tagged set[uint64]

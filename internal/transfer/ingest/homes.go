@@ -53,7 +53,7 @@ func readHomes(path string, regions []string, visit func(name []byte, region str
 		if len(row) != 2 || row[0] == "" {
 			return fmt.Errorf("%s, line %d: want a hash tag, a comma and a region, not %.100q", path, line, strings.Join(row, ","))
 		}
-		region := slices.IndexFunc(regions, func(name string) bool { return strings.EqualFold(name, row[1]) })
+		region := findRegion(regions, row[1])
 		heading := first && slices.Contains([]string{"region", "home"}, strings.ToLower(row[1]))
 		if first = false; region < 0 && heading {
 			continue
@@ -71,11 +71,25 @@ func readHomes(path string, regions []string, visit func(name []byte, region str
 	}
 }
 
+func findRegion(regions []string, word string) int {
+	return slices.IndexFunc(regions, func(name string) bool { return strings.EqualFold(name, word) })
+}
+
 func (j *job) eachHome(visit func(name []byte, region string) error) error {
-	if j.Homes == "" {
-		return nil
+	regions := strings.Split(j.Cluster.Info["regions"], ",")
+	if j.Homes != "" && j.fileHomes == nil {
+		return readHomes(j.Homes, regions, visit)
 	}
-	return readHomes(j.Homes, strings.Split(j.Cluster.Info["regions"], ","), visit)
+	for name, home := range j.fileHomes {
+		region := findRegion(regions, home.Value())
+		if region < 0 {
+			return fmt.Errorf(`%s gives %.100q the home %.100q, which is none of the regions: %s. Change it, take "home" out of the lines, or give --homes`,
+				j.Homes, name, home.Value(), strings.Join(regions, ", "))
+		} else if err := visit([]byte(name), regions[region]); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // moveHomes comes last, as the import's own writes would draw the homes back. It moves only partitions that it

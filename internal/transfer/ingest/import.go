@@ -7,6 +7,7 @@ import (
 	"io"
 	"sync/atomic"
 	"time"
+	"unique"
 
 	"github.com/homestead-db/homestead/internal/backup/restore"
 	"github.com/homestead-db/homestead/internal/base/progress"
@@ -27,6 +28,8 @@ type Options struct {
 	Tags           Tags
 	// Homes names a CSV file of hash tags and their regions, or none.
 	Homes string
+	// fileHomes, unless nil, are those that came with the keys, and Homes then names the source.
+	fileHomes map[string]unique.Handle[string]
 	// State names the file by which the import resumes.
 	State string
 	// Replace allows it to overwrite what others have written to the cluster.

@@ -90,7 +90,7 @@ func TestALedgerIsForOneJobAndOutlivesATornWrite(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if c := l.visit([]byte(key)); !c.covers(7) || !c.covers(8) || c.covers(9) || own(l, "b") != nil || l.close() != nil {
+		if c := l.visit([]byte(key), census{}); !c.covers(7) || !c.covers(8) || c.covers(9) || own(l, "b") != nil || l.close() != nil {
 			t.Errorf("it has forgotten %s", key)
 		}
 	}
@@ -129,8 +129,8 @@ func TestALedgerDoesNotGrowWithEveryChange(t *testing.T) {
 	if l, err = openLedger(path, "job"); err != nil {
 		t.Fatal(err)
 	}
-	if l.records != 4 || !l.visit([]byte("hot")).covers(2*spareRecords-1) || !l.visit([]byte("late")).covers(7) || !l.hasPartition([]byte("p")) || l.close() != nil {
-		t.Errorf("its %d records give %v and %v", l.records, l.keys, l.notes)
+	if l.records != 4 || !l.visit([]byte("hot"), census{}).covers(2*spareRecords-1) || !l.visit([]byte("late"), census{}).covers(7) || !l.hasPartition([]byte("p")) || l.close() != nil {
+		t.Errorf("its %d records give %v and %v", l.records, l.keys.sum(), l.notes)
 	}
 }
 

@@ -52,32 +52,28 @@ func (c claim) covers(mark uint64) bool { return c.made() && (mark == c.before |
 // A ledger knows what the import has written, and so may replace or delete. Its file has a line that names the job,
 // and then records. A claim is in the file before its write is sent.
 //
-// Only the last record is synced. If a power cut shortens the file, some keys pass for another's, and are reported.
+// Only the last record is sure to be synced. If a power cut shortens the file, some keys pass for another's, and are reported.
 type ledger struct {
 	path, job string
 	resumed   bool
 	// finished says that the verdict was given, so that no key may be written again.
 	finished bool
 
+	// keys has locks of its own, which come after mu. Only one goroutine at a time sets any one claim.
+	keys holdings
+
 	mu        sync.Mutex
 	file      *os.File // nil until the first flush, so an import that is refused leaves none
 	unflushed []byte
-	records   int                // in the file, and on their way there
-	keys      map[uint64]holding // by hash
+	records   int // in the file, and on their way there
 	// notes has the hashes of the partitions that the import has keys in, and deletionNote.
 	notes map[uint64]struct{}
-	walk  uint32
 	// histories has the hashes of the source's present ids, each with an offset beyond which nothing has been copied.
 	histories map[uint64]int64
 	// parts counts those that the ids are of.
 	parts int
 	// memory is that of the source's parts. Each byte has a record, with its place for a hash.
 	memory []byte
-}
-
-type holding struct {
-	claim
-	walk uint32 // the last that came to the key
 }
 
 // spareRecords keep a small file from being compacted often.
@@ -89,12 +85,14 @@ const ledgerPrefix = "homestead import 2 "
 const (
 	keyRecord, noteRecord, memoryRecord, finishRecord = 'k', 'n', 't', 'f'
 	historyRecord, formerHistoryRecord, partsRecord   = 'h', 'x', 'p'
-	recordBytes                                       = 1 + 5*8
+	claimBytes                                        = 5 * 8 // with its hash
+	recordBytes                                       = 1 + claimBytes
 )
 
 func openLedger(path, job string) (*ledger, error) {
-	l := &ledger{path: path, job: fmt.Sprintf("%s%016x\n", ledgerPrefix, xxhash.Sum64String(job)), keys: map[uint64]holding{}, notes: map[uint64]struct{}{}}
+	l := &ledger{path: path, job: fmt.Sprintf("%s%016x\n", ledgerPrefix, xxhash.Sum64String(job)), notes: map[uint64]struct{}{}}
 	l.unflushed, l.histories = []byte(l.job), map[uint64]int64{}
+	l.keys.init(filepath.Dir(path))
 	if err := l.open(0); errors.Is(err, os.ErrNotExist) {
 		return l, nil
 	} else if err != nil {
@@ -131,32 +129,31 @@ func (l *ledger) read() error {
 		var record [recordBytes]byte
 		switch _, err := io.ReadFull(in, record[:]); {
 		case errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF):
-			return l.file.Truncate(size)
+			return cmp.Or(l.keys.err(), l.file.Truncate(size))
 		case err != nil:
 			return err
 		}
-		word := func(i int) uint64 { return binary.LittleEndian.Uint64(record[1+8*i:]) }
-		l.apply(record[0], word(0), claim{word(1), word(2), int64(word(3)), word(4)})
+		hash, c := parseClaim(record[1:])
+		if l.apply(record[0], hash, c); record[0] == keyRecord {
+			l.keys.visit(hash, func(h *holding) { h.claim = c })
+		}
 	}
 }
 
+// apply only counts a claim's record, as keys has that.
 func (l *ledger) apply(kind byte, hash uint64, c claim) {
-	switch l.records++; {
-	case kind == keyRecord && c.made():
-		l.keys[hash] = holding{c, l.walk}
-	case kind == keyRecord:
-		delete(l.keys, hash)
-	case kind == noteRecord:
+	switch l.records++; kind {
+	case noteRecord:
 		l.notes[hash] = struct{}{}
-	case kind == historyRecord:
+	case historyRecord:
 		l.histories[hash] = c.until
-	case kind == formerHistoryRecord:
+	case formerHistoryRecord:
 		delete(l.histories, hash)
-	case kind == partsRecord:
+	case partsRecord:
 		l.parts = int(hash)
-	case kind == memoryRecord:
+	case memoryRecord:
 		l.memory = append(l.memory[:min(hash, uint64(len(l.memory)))], byte(c.after))
-	case kind == finishRecord:
+	case finishRecord:
 		l.finished = true
 	}
 }
@@ -167,7 +164,15 @@ func (l *ledger) record(kind byte, hash uint64, c claim) {
 }
 
 func appendRecord(b []byte, kind byte, hash uint64, c claim) []byte {
-	b = append(b, kind)
+	return appendClaim(append(b, kind), hash, c)
+}
+
+func parseClaim(b []byte) (hash uint64, c claim) {
+	word := func(i int) uint64 { return binary.LittleEndian.Uint64(b[8*i:]) }
+	return word(0), claim{word(1), word(2), int64(word(3)), word(4)}
+}
+
+func appendClaim(b []byte, hash uint64, c claim) []byte {
 	for _, word := range [...]uint64{hash, c.before, c.after, uint64(c.until), c.creation} {
 		b = binary.LittleEndian.AppendUint64(b, word)
 	}
@@ -178,8 +183,8 @@ func appendRecord(b []byte, kind byte, hash uint64, c claim) []byte {
 func (l *ledger) flush() error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if len(l.unflushed) == 0 {
-		return nil
+	if err := l.keys.err(); err != nil || len(l.unflushed) == 0 {
+		return err
 	}
 	if l.file == nil {
 		if err := l.open(os.O_CREATE | os.O_EXCL); err != nil {
@@ -187,11 +192,14 @@ func (l *ledger) flush() error {
 		}
 	}
 	n, err := l.file.Write(l.unflushed)
-	if l.unflushed = slices.Delete(l.unflushed, 0, n); err == nil && !l.finished && l.records > 3*(len(l.keys)+len(l.notes))+spareRecords {
+	if l.unflushed = slices.Delete(l.unflushed, 0, n); err == nil && !l.finished && l.records > 3*l.standing()+spareRecords {
 		return l.compact()
 	}
 	return err
 }
+
+// standing counts the records that are not outdated, but for a few.
+func (l *ledger) standing() int { return int(l.keys.sum().claims) + len(l.notes) }
 
 // compact replaces the file with one that has no outdated record, of which following makes ever more.
 func (l *ledger) compact() error {
@@ -199,30 +207,41 @@ func (l *ledger) compact() error {
 	if err != nil {
 		return err
 	}
-	content := []byte(l.job)
-	for hash, h := range l.keys {
-		content = appendRecord(content, keyRecord, hash, h.claim)
+	out := bufio.NewWriter(file) // which keeps its first error for Flush
+	_, _ = out.WriteString(l.job)
+	put := func(kind byte, hash uint64, c claim) {
+		_, _ = out.Write(appendRecord(out.AvailableBuffer(), kind, hash, c))
 	}
+	l.keys.eachClaim(func(hash uint64, c claim) { put(keyRecord, hash, c) })
 	for hash := range l.notes {
-		content = appendRecord(content, noteRecord, hash, claim{})
+		put(noteRecord, hash, claim{})
 	}
 	for hash, offset := range l.histories {
-		content = appendRecord(content, historyRecord, hash, claim{until: offset})
+		put(historyRecord, hash, claim{until: offset})
 	}
-	content = appendRecord(content, partsRecord, uint64(l.parts), claim{})
+	put(partsRecord, uint64(l.parts), claim{})
 	for i, b := range l.memory {
-		content = appendRecord(content, memoryRecord, uint64(i), claim{after: uint64(b)})
+		put(memoryRecord, uint64(i), claim{after: uint64(b)})
 	}
-	_, err = file.Write(content)
-	if err = errors.Join(err, file.Sync(), unix.Flock(int(file.Fd()), unix.LOCK_EX)); err == nil {
+	if err = errors.Join(l.keys.err(), out.Flush(), file.Sync(), unix.Flock(int(file.Fd()), unix.LOCK_EX)); err == nil {
 		err = os.Rename(file.Name(), l.path)
 	}
 	if err != nil {
 		return errors.Join(err, file.Close(), os.Remove(file.Name()))
 	}
 	old := l.file
-	l.file, l.records = file, len(l.keys)+len(l.notes)
+	l.file, l.records = file, l.standing()
 	return old.Close()
+}
+
+// sync leaves finish little to wait for.
+func (l *ledger) sync() error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.file == nil {
+		return nil
+	}
+	return l.file.Sync()
 }
 
 // finish gives up the keys for good.
@@ -240,9 +259,9 @@ func (l *ledger) finish() error {
 
 func (l *ledger) close() error {
 	if l.file == nil {
-		return nil
+		return l.keys.close()
 	}
-	return l.file.Close()
+	return errors.Join(l.keys.close(), l.file.Close())
 }
 
 func (l *ledger) remove() error { return os.Remove(l.path) }
@@ -252,54 +271,26 @@ func (l *ledger) empty() bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	_, deleted := l.notes[deletionNote]
-	return len(l.keys) == 0 && !deleted
+	return l.keys.sum().claims == 0 && !deleted
 }
 
-func (l *ledger) beginWalk() {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.walk++
-}
-
-// visit returns the claim to a key, and notes that this walk has come to it.
-func (l *ledger) visit(key []byte) claim {
-	hash := xxhash.Sum64(key)
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	h := l.keys[hash]
-	if h.made() && h.walk != l.walk {
-		l.keys[hash] = holding{h.claim, l.walk}
-	}
-	return h.claim
+// visit returns the claim to a name, and notes that this walk has come to it, and what it has found in the source.
+func (l *ledger) visit(name []byte, found census) claim {
+	return l.keys.visit(xxhash.Sum64(name), func(h *holding) { h.found = found })
 }
 
 // set replaces the claim to a key. The zero claim gives it up.
 func (l *ledger) set(key []byte, c claim) {
-	hash := xxhash.Sum64(key)
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.keys[hash].claim != c {
+	if hash := xxhash.Sum64(key); l.keys.visit(hash, func(h *holding) { h.claim = c }) != c {
+		l.mu.Lock()
+		defer l.mu.Unlock()
 		l.record(keyRecord, hash, c)
 	}
 }
 
-// unseen reports a key of the import's that this walk has not come to.
-func (l *ledger) unseen(key string) bool {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	h := l.keys[xxhash.Sum64String(key)]
-	return h.made() && h.walk != l.walk
-}
-
-func (l *ledger) anyUnseen() bool {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	for _, h := range l.keys {
-		if h.walk != l.walk {
-			return true
-		}
-	}
-	return false
+// claimTo returns that to a name, and whether this walk has come to it.
+func (l *ledger) claimTo(name string) (_ claim, seen bool) {
+	return l.keys.get(xxhash.Sum64String(name))
 }
 
 func (l *ledger) note(hash uint64) {

@@ -31,6 +31,8 @@ type reading struct {
 	*load.Item
 	// rival is the other key that would get the name, if there could be one.
 	rival *load.Item
+	// noticed says that the source had told of a change.
+	noticed bool
 }
 
 // read asks a running source about some names. Of two keys that would share one, that which has it already keeps it.
@@ -62,10 +64,11 @@ func (p *pass) read(ctx context.Context, names [][]byte) ([]*reading, error) {
 
 // A task is a name in the cluster, and what it should hold.
 type task struct {
-	key   []byte // in the source
-	want  *rdb.Entry
-	doubt int64 // of its expiry
-	claim claim
+	key     []byte // in the source
+	want    *rdb.Entry
+	doubt   int64 // of its expiry
+	claim   claim
+	noticed bool
 	// change is what it takes.
 	change load.Change
 }
@@ -74,12 +77,13 @@ type task struct {
 func (p *pass) admit(readings []*reading) (tasks []*task) {
 	now, comparison := p.Cluster.Clock().Earliest(), p.comparison.Load()
 	for _, r := range readings {
-		if comparison.count(r.Item, r.rival); r.rival != nil && r.rival.Exists() {
+		if r.rival != nil && r.rival.Exists() {
 			p.leftOut.set(r.rival.Key, sameName)
 		} else if r.rival != nil {
 			p.leftOut.set(r.rival.Key, "")
 		}
-		t := &task{key: r.Key, want: &rdb.Entry{Key: r.name}, doubt: r.Doubt, claim: p.ledger.visit(r.name)}
+		t := &task{key: r.Key, want: &rdb.Entry{Key: r.name}, doubt: r.Doubt, claim: p.ledger.visit(r.name, comparison.count(r)), noticed: r.noticed}
+		comparison.note(r)
 		for most := p.doubt.Load(); r.Doubt > most; most = p.doubt.Load() {
 			p.doubt.CompareAndSwap(most, r.Doubt)
 		}
@@ -100,7 +104,7 @@ func (p *pass) admit(readings []*reading) (tasks []*task) {
 			p.leftOut.set(r.Key, obstacle+", of which the cluster keeps an earlier copy")
 		case obstacle != "" || t.want.Type == 0 && !t.claim.made():
 			p.leftOut.set(r.Key, obstacle)
-		case comparison != nil && p.Skip && t.want.Type != 0 && p.leftOut.has(r.Key):
+		case comparison.final() && p.Skip && t.want.Type != 0 && p.leftOut.has(r.Key):
 			// It stays out, though it may have shrunk to fit as its fields expire.
 		default:
 			tasks = append(tasks, t)
@@ -246,7 +250,7 @@ func (p *pass) apply(ctx context.Context, tasks []*task) (refused []*task, err e
 		if how == "" {
 			p.settle(&got.Entry)
 		} else if !p.expiredOnOneSide(t, got, soon) {
-			p.comparison.Load().differs(t.want.Key, how)
+			p.comparison.Load().differs(t, how)
 		}
 		return how == ""
 	})

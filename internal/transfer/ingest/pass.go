@@ -17,6 +17,9 @@ type pass struct {
 	*job
 	parts, clusterParts []*load.Part
 	crew                *crew
+	// changes are the source's.
+	changes changes
+	streams sourceStreams
 	// comparison is the one under way, if any.
 	comparison atomic.Pointer[comparison]
 	written    atomic.Int64
@@ -119,7 +122,7 @@ func (p *pass) walk(label string) error {
 	}
 	meter := progress.New(p.Out, label, unit, total)
 	defer meter.Stop()
-	p.ledger.beginWalk()
+	p.ledger.keys.beginWalk()
 	if err := p.source.walk(p, meter); errors.Is(err, load.ErrChanged) {
 		return disturbance{err}
 	} else if err != nil {
@@ -134,7 +137,7 @@ func (p *pass) walk(label string) error {
 			return err
 		}
 		for _, key := range slices.Concat(lost, p.leftOut.all()) {
-			p.notice(key)
+			c.recheck(p.Tags.nameOf(key))
 		}
 	}
 	if err = c.drain(); err == nil {
@@ -143,14 +146,17 @@ func (p *pass) walk(label string) error {
 	return err
 }
 
-// notice queues a key that may have changed.
+// notice queues a key that the source says has changed.
 func (p *pass) notice(key string) { p.crew.notice(p.Tags.nameOf(key)) }
 
 // lost returns the import's own keys that the cluster has, and that the walk did not find.
 func (p *pass) lost(ctx context.Context) (names []string, err error) {
-	if p.ledger.anyUnseen() {
+	if p.ledger.keys.sum().unseen > 0 {
 		err = p.Cluster.Scan(ctx, p.clusterParts, func(keys []string) error {
-			names = append(names, slices.DeleteFunc(keys, func(key string) bool { return !p.ledger.unseen(key) })...)
+			names = append(names, slices.DeleteFunc(keys, func(key string) bool {
+				c, seen := p.ledger.claimTo(key)
+				return seen || !c.made()
+			})...)
 			return nil
 		})
 	}

@@ -20,7 +20,7 @@ func TestAnImportComparesOnlyOnceItsSourcesSendsHaveArrived(t *testing.T) {
 				}
 				return 1, nil
 			}
-			err := (&pass{job: j, crew: &crew{ctx: t.Context()}}).compare(func() ([]*load.Part, error) {
+			err := (&pass{job: j, crew: &crew{ctx: t.Context()}}).compare(1, func() ([]*load.Part, error) {
 				compared = true
 				return nil, io.EOF
 			})

@@ -1,12 +1,12 @@
-// Package ingest is `homestead import`. It copies the keys of a Valkey, a Redis, an RDB file or another Homestead
+// Package ingest is `homestead import`. It copies the keys of a Valkey, a Redis, a file or another Homestead
 // into a cluster.
 //
 // It copies state, not commands. Whatever prompts it to look at a key, a scan or a notice of change, it reads the
 // whole key and replaces the cluster's with that. So any step can be repeated, which is all that it takes to outlive a
 // node's death, to resume, and to make up for notices that were lost.
 //
-// Each write has a condition that its home tests: that the key is missing, or is still what the import made it. And
-// notices only shorten the work. The verdict rests on a walk that finds nothing left to write.
+// Each write has a condition that its home tests: that the key is missing, or is still what the import made it. The
+// verdict rests on a walk that finds nothing left to write, or else nothing that the source's notices do not explain.
 package ingest
 
 import (

@@ -24,7 +24,7 @@ const (
 	stalenessBound = 2 * time.Second
 )
 
-// streams hear of every key that changes in another Homestead, from the entries of its shards.
+// streams hear of every key that changes in a Homestead, from the entries of its shards.
 type streams struct {
 	source  *load.Server
 	cluster *pull.Cluster
@@ -55,8 +55,7 @@ func startStreams(ctx context.Context, source *load.Server, notice func(key stri
 		_ = present.Each(ended, func([]byte, float64) error { return ended.Err() }) // which closes it: only its cursor is wanted
 		s.reading.Go(func() { s.lose(s.read(shard, present.Cursor, notice)) })
 	}
-	// The walk that follows must find every key that was made before those cursors.
-	return s, s.pause(stalenessBound)
+	return s, nil
 }
 
 func (s *streams) stop() {
@@ -111,7 +110,7 @@ func (s *streams) catchUp() error {
 		if s.complete[i].Load() >= now.UnixMicro() {
 			i++
 		} else if s.pause(pollTime) == nil && time.Since(began) > silenceTime {
-			s.lose(fmt.Errorf("shard %d of the source is silent", i))
+			s.lose(fmt.Errorf("shard %d is silent", i))
 		}
 	}
 	return context.Cause(s.ctx)

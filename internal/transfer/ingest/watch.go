@@ -40,7 +40,11 @@ func (p *pass) watch(ctx context.Context) (w changes, err error) {
 			w, err = startStreams(ctx, source, p.notice)
 			return err
 		})
-		return w, err
+		if err != nil {
+			return nil, err
+		}
+		_ = load.Pause(ctx, stalenessBound) // for the walk to find every key that was made before; it fails too if this does
+		return w, nil
 	}
 	var changed error
 	err = load.Retry(ctx, func() (err error) {

@@ -42,6 +42,8 @@ type Part struct {
 	Memory string
 	// Version differs after any event that can change many keys without a notice, or hide some from a SCAN under way.
 	Version string
+	// StreamCalls differs after any command that can change a stream without groups, and of which the server sends no notice.
+	StreamCalls string
 	// Reaps says that it deletes the overdue keys that a SCAN meets. Otherwise it may count keys that it does not show.
 	Reaps bool
 
@@ -192,6 +194,7 @@ func describe(ctx context.Context, node *redis.Client, inCluster bool) (p *Part,
 		p.Epoch, _ = strconv.ParseInt(p.info["cluster_current_epoch"], 10, 64)
 		p.OwnEpoch, _ = strconv.ParseInt(p.info["cluster_my_epoch"], 10, 64)
 	}
+	p.StreamCalls = fmt.Sprintln(calls(p.info, "xgroup", "xgroup|create"), calls(p.info, "xsetid"), calls(p.info, "config|resetstat"))
 	p.Reaps = p.info["role"] == "master" && p.info["paused_actions"] == "none"
 	p.clock, err = readClock(func() (int64, error) {
 		now, err := node.Time(ctx).Result()

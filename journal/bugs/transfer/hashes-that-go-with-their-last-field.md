@@ -4,7 +4,7 @@ A Valkey held 2,000 carts, of which some had only fields that expire. Nothing wr
 
 Valkey and Redis count a key as expiring only by its own deadline. So such a hash is a lasting key when the walk meets it, and may be gone when the source is asked for its count. The import demanded that the lasting keys be exactly as many.
 
-The comparison now notes when each such hash ends. Just before the count it reads those that are due again, and forgets the ones that have gone. The count may be short only by those that are due and were still there, as the source deletes them in its own time.
+The comparison now notes when each such hash ends. Just before the source's count and just after it, it reads those that are due again, and forgets the ones that have gone. The count must lie between the two results, and is taken up to ten times until they are equal.
 
 Allowing for every hash that came due during the walk would have been simpler. But each would then have covered for one key that the source's scan hides.
 

@@ -1,4 +1,4 @@
-package export
+package jsonl
 
 import (
 	"math"
