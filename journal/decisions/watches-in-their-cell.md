@@ -51,6 +51,8 @@ What counts as lost, roaming or in doubt has not changed. Only who is told and a
 
 A node that gained a cell first took all that was open at the nodes it could not hear for lost. Beyond a cut link, a node that had just started then refused transactions beside sound `WATCH`es. The wait of 2 s already lets the former holders learn of a death, so that was taken out.
 
+A referral first named only a node. If that had just restarted, its new run answered that it had no `WATCH`, before the holders had heard of the restart. [The seeded test of routes](parts-of-a-connection.md) found that in 2 of 400 seeds. A referral now names the run, and `TestANodeThatHasJustRestartedDoesNotVouchForItsEarlierRun` keeps it so.
+
 ## Tests
 
-The package's tests now run in format 7, and with the watcher inside and outside the cell, through the real encoding. `TestATransactionCostsTheSameInAnyRegion`, `TestASlowNodeHoldsUpOnlyItsOwnCells`, `TestAWatchFollowsItsCellToOtherNodes` and the five after it are new. All 32 scripts of `test/faults/clients` about `WATCH` passed once.
+The package's tests now run in format 7, and with the watcher inside and outside the cell, through the real encoding. `TestATransactionCostsTheSameInAnyRegion`, `TestASlowNodeHoldsUpOnlyItsOwnCells`, `TestAWatchFollowsItsCellToOtherNodes` and those after it are new. All 32 scripts of `test/faults/clients` about `WATCH` passed once.

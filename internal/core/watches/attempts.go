@@ -76,6 +76,9 @@ type attempt struct {
 	aloneUntil time.Duration
 	over       bool
 
+	// runs are those that have answered, and referrals those that should.
+	runs         []uint64
+	referrals    []Referral
 	suspects     []Bucket
 	met, doubted bool
 	// restarts has what each holder that answered said of its own.
@@ -107,8 +110,9 @@ func (a *attempt) take(from topology.NodeID, m *Answer) (referred []topology.Nod
 	}
 	i, _ := slices.BinarySearchFunc(m.Referrals, Referral{Claim: a.id}, Referral.compare)
 	for ; i < len(m.Referrals) && m.Referrals[i].Claim == a.id; i++ {
-		referred = append(referred, m.Referrals[i].Node)
+		referred, a.referrals = append(referred, m.Referrals[i].Node), append(a.referrals, m.Referrals[i])
 	}
+	a.runs = append(a.runs, m.Run)
 	return referred
 }
 
@@ -118,10 +122,16 @@ func (a *attempt) covers(slot topology.Slot) bool {
 
 func (a *attempt) alone() bool { return len(a.asked) > 0 && len(a.awaited) == len(a.asked) }
 
-// overlooked reports whether a node has not answered, and the others were not asked to answer for it.
-func (a *attempt) overlooked() bool {
-	unnamed := func(id topology.NodeID) bool { return !slices.Contains(a.unheard, id) }
-	return a.Claim != 0 && slices.ContainsFunc(a.awaited, unnamed)
+// overlooked returns the nodes that have not answered, or not in the run that has a WATCH, unless the others were asked
+// to answer for them.
+func (a *attempt) overlooked() []topology.NodeID {
+	missed := slices.Clone(a.awaited)
+	for _, r := range a.referrals {
+		if !slices.Contains(a.runs, r.Run) {
+			missed = append(missed, r.Node)
+		}
+	}
+	return slices.DeleteFunc(missed, func(id topology.NodeID) bool { return a.Claim == 0 || slices.Contains(a.unheard, id) })
 }
 
 func (e *Exchange) begin(w waiter) {
@@ -193,12 +203,12 @@ func (e *Exchange) review(a *attempt) {
 func (e *Exchange) end(a *attempt) {
 	a.over = true
 	now, w := e.Env.Now(), a.waiter
-	if w.unheard = nil; !a.alone() && a.overlooked() {
-		w.unheard = slices.Concat(a.awaited, a.unheard)
+	if overlooked := a.overlooked(); !a.alone() && len(overlooked) > 0 {
+		w.unheard = append(overlooked, a.unheard...)
 		e.begin(w)
 		return
 	}
-	if a.doubted && !a.met && now-a.since < DoubtTime {
+	if w.unheard = nil; a.doubted && !a.met && now-a.since < DoubtTime {
 		e.doubted = append(e.doubted, w)
 		return
 	}

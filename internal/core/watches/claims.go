@@ -63,9 +63,7 @@ func (l *Ledger) judge(a *Answer, claims []Claim, unheard []topology.NodeID, fro
 		if c.doubt(claim, now) {
 			a.Doubted = append(a.Doubted, claim.ID)
 		}
-		for _, node := range c.referTo(claim) {
-			a.Referrals = append(a.Referrals, Referral{claim.ID, node})
-		}
+		a.Referrals = append(a.Referrals, c.referrals(claim)...)
 	}
 }
 
@@ -95,14 +93,14 @@ func (l *Ledger) gather(key Key, unheard []topology.NodeID, fromAfar bool, now t
 	return c
 }
 
-func (c *candidates) referTo(claim Claim) (nodes []topology.NodeID) {
+func (c *candidates) referrals(claim Claim) (all []Referral) {
 	for _, r := range c.elsewhere {
-		if claim.mayFollow(r.First) && !slices.Contains(nodes, r.owner.node) {
-			nodes = append(nodes, r.owner.node)
+		if to := (Referral{claim.ID, r.owner.node, r.owner.run}); claim.mayFollow(r.First) && !slices.Contains(all, to) {
+			all = append(all, to)
 		}
 	}
-	slices.Sort(nodes)
-	return nodes
+	slices.SortFunc(all, Referral.compare)
+	return all
 }
 
 func (c *candidates) meet(claim Claim, now time.Duration) (met bool) {

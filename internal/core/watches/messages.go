@@ -117,10 +117,11 @@ type Answer struct {
 	Referrals []Referral
 }
 
-// A Referral names a node that a claim must be made at too.
+// A Referral names a run of some node that a claim must be made at too.
 type Referral struct {
 	Claim uint64
 	Node  topology.NodeID
+	Run   uint64
 }
 
 // Code implements wire.Value.
@@ -138,6 +139,7 @@ func (m *Answer) Code(c *wire.Codec) {
 		wire.Slice(c, &m.Referrals, math.MaxInt32, func(r *Referral, c *wire.Codec) {
 			wire.Int(c, &r.Claim)
 			wire.Int(c, &r.Node)
+			wire.Fixed(c, &r.Run)
 		})
 	}
 }

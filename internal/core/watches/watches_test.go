@@ -622,6 +622,17 @@ func TestACellThatIsRebuiltFromNothingHasForgotten(t *testing.T) {
 	}
 }
 
+func TestANodeThatHasJustRestartedDoesNotVouchForItsEarlierRun(t *testing.T) {
+	for _, holders := range [][]topology.NodeID{{0, 3, 4}, {3, 4, 5}} {
+		r := layout{6, holders}.newRegion(1)
+		r.nodes[0].watch(7, false)
+		r.start(0)
+		if r.nodes[0].sweepAt = r.now + time.Minute; !r.nodes[1].refuses(7) { // so that the holders have yet to hear from it
+			t.Errorf("with the holders %v, its transaction runs", holders)
+		}
+	}
+}
+
 func TestAWatchOutlastsTheEndOfAnUpgrade(t *testing.T) {
 	for name, fate := range fates {
 		for seed := range uint64(20) {
