@@ -14,6 +14,7 @@ This index is generated from the files' titles, by `go test ./test/manual -updat
 - [Admission: one window at the socket](decisions/admission.md)
 - [Another cluster's backup only adds users](decisions/another-clusters-backup-only-adds.md)
 - [The audit trail](decisions/audit-trail.md)
+- [One journal for a process's backups](decisions/backup-journals.md)
 - [Backups without a stop](decisions/backups.md)
 - [Disks that fail as real ones do](decisions/bad-disks.md)
 - [Bad links, slow partners, and a write's tail](decisions/bad-links-and-slow-partners.md)
@@ -101,6 +102,7 @@ This index is generated from the files' titles, by `go test ./test/manual -updat
 - [Plain reads](decisions/plain-reads.md)
 - [One window for the whole process](decisions/process-window.md)
 - [Pub/sub across regions](decisions/pubsub.md)
+- [Quiescent replicas](decisions/quiescence.md)
 - [A reactor for each core](decisions/reactors.md)
 - [A redirected request keeps its place](decisions/redirects-keep-their-place.md)
 - [One record for a call, and waits that events end](decisions/request-path.md)
@@ -396,6 +398,7 @@ This index is generated from the files' titles, by `go test ./test/manual -updat
 - [Erasing a bank dropped a table of the other](bugs/erasure/erasure-drops-a-table.md)
 - [An erasure in the new cluster cost a restore its sends](bugs/erasure/erasure-in-a-new-cluster-drops-sends.md)
 - [`HS.ERASE` stored a name of any size for good](bugs/erasure/erasure-of-a-huge-name.md)
+- [Another region's fast clocks widen an erasure's margin](bugs/erasure/fast-region-widens-an-erasures-margin.md)
 - [A feed's gap could swallow an erasure](bugs/erasure/feeds-gap-swallows-an-erasure.md)
 - [A member erased its shard for a copy with no data](bugs/erasure/forfeit-erased-data.md)
 - [Folders that came back after an order were erased](bugs/erasure/given-up-data-was-erased.md)
