@@ -41,6 +41,8 @@ type ShardLayout struct {
 	Phase Phase
 	// Turned is the Serial at which any of its slots last went to the node that has it.
 	Turned uint64
+	// Gained is the latest Serial at which this node became its Primary, if any.
+	Gained uint64
 	// Orphaned is the Serial at which a node failed that may have had a WATCH on one of its slots. It is zero unless that was
 	// lately, and in format 7: package watches has since taken its place.
 	Orphaned uint64
@@ -56,7 +58,7 @@ func (s *ShardLayout) PrimaryOf(slot Slot) Endpoint {
 
 // Equal reports whether two are the same.
 func (s ShardLayout) Equal(t ShardLayout) bool {
-	return s.Leader == t.Leader && s.Primary == t.Primary && s.Phase == t.Phase && s.Turned == t.Turned && s.Orphaned == t.Orphaned &&
+	return s.Leader == t.Leader && s.Primary == t.Primary && s.Phase == t.Phase && s.Turned == t.Turned && s.Gained == t.Gained && s.Orphaned == t.Orphaned &&
 		maps.Equal(s.Kept, t.Kept)
 }
 

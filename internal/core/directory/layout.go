@@ -91,7 +91,10 @@ func (d *Directory) publishLayout(now time.Duration) {
 			continue
 		}
 		leader, primary := d.Leader(shard), d.primary(shard)
-		s := topology.ShardLayout{Leader: d.anyKeyPort(leader), Primary: d.clusterPort(primary), Kept: keepers[shard], Phase: topology.Settled, Turned: was.Turned}
+		s := topology.ShardLayout{Leader: d.anyKeyPort(leader), Primary: d.clusterPort(primary), Kept: keepers[shard], Phase: topology.Settled, Turned: was.Turned, Gained: was.Gained}
+		if s.Primary != was.Primary && primary == d.Self.ID {
+			s.Gained = next.Serial
+		}
 		if s.Primary != was.Primary || !maps.Equal(s.Kept, was.Kept) {
 			s.Turned, l.settledAt[shard] = next.Serial, now+TurnTime
 		}

@@ -38,7 +38,7 @@ func (c *crowd) expectShard(leader, primary topology.NodeID, phase topology.Phas
 	for _, m := range c.members[:4] {
 		got := m.Layout().Shards[0]
 		want := topology.ShardLayout{
-			Leader: topology.Endpoint{Node: leader, Addr: fmt.Sprint("any:", leader)}, Phase: phase, Turned: got.Turned,
+			Leader: topology.Endpoint{Node: leader, Addr: fmt.Sprint("any:", leader)}, Phase: phase, Turned: got.Turned, Gained: got.Gained,
 			Primary: topology.Endpoint{Node: primary, Addr: fmt.Sprint("cluster:", primary)},
 		}
 		if !m.dead && !got.Equal(want) {

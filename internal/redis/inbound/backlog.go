@@ -155,6 +155,9 @@ func (b *Backlog) count(bytes int, now time.Duration) {
 	}
 }
 
+// HeardAt returns when the newest input came, though a stall may have left it unseen.
+func (b *Backlog) HeardAt() time.Duration { return b.NewestAt - b.Unseen }
+
 // Bulk reports whether the client is a batch of ReadBytes or more, or a stream. A batch may
 // arrive slowly enough never to be deep.
 func (b *Backlog) Bulk(now time.Duration) bool {

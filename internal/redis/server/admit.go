@@ -10,6 +10,7 @@ import (
 	"github.com/homestead-db/homestead/internal/redis/admission"
 	"github.com/homestead-db/homestead/internal/redis/inbound"
 	"github.com/homestead-db/homestead/internal/redis/library"
+	"github.com/homestead-db/homestead/internal/redis/route"
 	"github.com/homestead-db/homestead/internal/sys/fiber"
 )
 
@@ -87,8 +88,8 @@ func (c *conn) enter(window *admission.Window, k *call.Call, bytes int, begun bo
 		waited += b.Unseen
 	}
 	longest := c.server.limits.roomTimeout
-	if c.routing != nil && c.now <= c.routing.deadline { // so it may have waited for other nodes
-		longest = max(longest, defaultRouteLimits.maxWaitTime)
+	if c.routing != nil && c.now <= c.routing.Deadline() { // so it may have waited for other nodes
+		longest = max(longest, route.DefaultLimits.MaxWaitTime)
 	}
 	k.Waited = max(k.Waited, min(waited, longest)) // an expensive read may have run for longer
 	return seat, full

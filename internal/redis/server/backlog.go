@@ -20,7 +20,7 @@ func (c source) Fill(buf []byte) (n int, err error) {
 		}
 	}
 	if c.arrive(n); c.routing != nil {
-		c.routing.readBytes, c.routing.readsOn = c.routing.readBytes+uint64(n), err == nil
+		c.routing.Received(n, err == nil)
 	}
 	return n, err
 }

@@ -180,7 +180,7 @@ func (c *conn) readPlain(r *request) bool {
 	if !w.batch.cleared || w.batch.void.Has(key.Slot) || c.right < access.Read && r.session == nil {
 		return false
 	}
-	if keys := c.user.Keys; keys != nil && (!keys.Allow(key.Key) || !keys.Allow(r.args[1])) || c.routing != nil && !c.belongsHere(key.Slot) {
+	if keys := c.user.Keys; keys != nil && (!keys.Allow(key.Key) || !keys.Allow(r.args[1])) || c.routing != nil && !c.routing.BelongsHere(key.Slot, c.now, c.allTraits()) {
 		return false
 	}
 	out, answered := c.appendPlain(w.out, r)

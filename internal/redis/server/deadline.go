@@ -6,6 +6,7 @@ import (
 	"github.com/homestead-db/homestead/internal/redis/admission"
 	"github.com/homestead-db/homestead/internal/redis/closing"
 	"github.com/homestead-db/homestead/internal/redis/library"
+	"github.com/homestead-db/homestead/internal/redis/route"
 )
 
 // A client whose replies are late sends its whole pipeline again, with the writes that have run. So every request is
@@ -31,8 +32,8 @@ func (c *conn) expired() []byte {
 	switch cause := c.hindrance(); {
 	case cause != nil:
 		return cause
-	case c.passed():
-		return []byte(causeSkipped)
+	case c.routing.Passed():
+		return []byte(route.CauseSkipped)
 	case c.input.Overflowed:
 		return admission.CauseTooLarge
 	case c.now-c.input.Arrived >= c.server.limits.roomTimeout && !c.has(library.Waits):
@@ -62,8 +63,8 @@ func (c *conn) hindrance() []byte {
 	switch {
 	case c.late():
 		return c.lateCause()
-	case c.abandoned():
-		return []byte(causeSkipped)
+	case c.routing != nil && c.routing.Abandoned():
+		return []byte(route.CauseSkipped)
 	case c.parting.Stage == closing.Refusing:
 		return admission.CauseStopping
 	}

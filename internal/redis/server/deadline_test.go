@@ -461,7 +461,7 @@ func TestAWaitInVainForARedirectCountsAgainstTheRequest(t *testing.T) {
 	r.backend.hold()
 	p.send("INCR b", "INCR c")
 	calls := r.backend.take(t, 2)
-	if waited := calls[1].Waited; waited < r.limits.passingTime {
+	if waited := calls[1].Waited; waited < r.limits.PassingTime {
 		t.Errorf("it has waited only %v", waited)
 	}
 	r.backend.answer(calls)

@@ -268,7 +268,7 @@ func startRig(t testing.TB, adjust func(*Options, *limits)) *rig {
 	}}
 	r := &rig{t: t, backend: newFakeBackend(t, cluster)}
 	options, bounds := Options{Cluster: cluster, Self: cluster.Nodes[2], Backend: r.backend, TokenKey: []byte("key")}, defaultLimits
-	bounds.expensiveTime, bounds.maxWaitTime = time.Hour, time.Hour // as tests hold such requests for as long as they need
+	bounds.expensiveTime, bounds.MaxWaitTime = time.Hour, time.Hour // as tests hold such requests for as long as they need
 	bounds.pauseTime = time.Hour                                    // as a crowded host makes pauses that no test has asked for
 	loop, err := poll.New()
 	must(t, err)

@@ -11,7 +11,6 @@ import (
 	"github.com/homestead-db/homestead/internal/redis/command"
 	"github.com/homestead-db/homestead/internal/redis/inbound"
 	"github.com/homestead-db/homestead/internal/redis/outbound"
-	"github.com/homestead-db/homestead/internal/redis/redirect"
 	"github.com/homestead-db/homestead/internal/redis/resp"
 	"github.com/homestead-db/homestead/internal/redis/session"
 	"github.com/homestead-db/homestead/internal/sys/poll"
@@ -84,8 +83,8 @@ func (c *conn) readRequests() {
 			c.stopReading()
 		case blocked && c.input.Bytes() == 0:
 			c.catchUp(resumedAt)
-			if r := c.routing; r != nil && r.skipped.Has(r.readBytes) && len(c.input.Partial)+c.socket.Unread() == 0 {
-				r.skipped = redirect.Skipped{} // as its client is held up no more
+			if c.routing != nil {
+				c.routing.CaughtUp(c.socket.Unread)
 			}
 			return
 		default:
@@ -157,7 +156,7 @@ func (c *conn) count(size int) {
 		c.dawdling.Store(false)
 	}
 	if c.input.Ran(size); c.routing != nil {
-		c.routing.took(size)
+		c.routing.Took(size)
 	}
 }
 
@@ -169,7 +168,7 @@ func (c *conn) run(args [][]byte) {
 			c.refuse(shape{readOnly: true}, admission.CauseUnread)
 		} else {
 			c.execute(args)
-			c.followWatch(c.work.spec)
+			c.guard.Follow(c.work.spec)
 		}
 		c.throttle()
 	}

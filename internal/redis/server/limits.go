@@ -7,6 +7,7 @@ import (
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/redis/command"
 	"github.com/homestead-db/homestead/internal/redis/resp"
+	"github.com/homestead-db/homestead/internal/redis/route"
 	"github.com/homestead-db/homestead/internal/sys/openfiles"
 )
 
@@ -27,7 +28,7 @@ type limits struct {
 	// patience is how long a client may take to authenticate, to finish sending a
 	// request, or to make room for more of its replies.
 	patience time.Duration
-	routeLimits
+	route.Limits
 	// roomTimeout is how long a request may wait to start. It rides out an election.
 	roomTimeout time.Duration
 	// expensiveTime is how long an expensive read may take, if this node's own replica runs it.
@@ -50,7 +51,7 @@ var defaultLimits = limits{
 	turnBytes:     1 << 20,
 	fanoutBytes:   command.MaxReplyBytes,
 	patience:      30 * time.Second,
-	routeLimits:   defaultRouteLimits,
+	Limits:        route.DefaultLimits,
 	roomTimeout:   time.Second,
 	expensiveTime: call.CellTimeout,
 	probeTime:     500 * time.Millisecond,

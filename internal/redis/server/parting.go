@@ -69,7 +69,7 @@ func (c *conn) asClient() closing.Client {
 func (c *conn) sight(now time.Duration) closing.Sight {
 	running, hasCalls, midRequest := c.work != nil, c.output.Places() > 0, c.midRequest.Load()
 	return closing.Sight{
-		Client: c.asClient(), Leaves: c.leavesByRedirect(), Running: running, HasCalls: hasCalls,
+		Client: c.asClient(), Leaves: c.routing != nil && c.routing.LeavesByRedirect(), Running: running, HasCalls: hasCalls,
 		InBatch: midRequest || c.input.SeatedInBulk(now), Delivered: c.socket.Delivered(), InputAt: c.input.NewestAt,
 		AtRest: !running && c.tx == nil && !midRequest && !hasCalls && c.output.Waiting() == 0 && c.socket.Unread() == 0 && c.socket.Undelivered() == 0,
 	}
@@ -81,14 +81,17 @@ func (s *Server) awaitKeepers(ctx context.Context) {
 	ended := func(c *conn) bool {
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		if awaited[c] = cmp.Or(awaited[c], c.tx); c.closed || c.tx != awaited[c] || c.routing == nil || !c.routing.keeps {
+		if awaited[c] = cmp.Or(awaited[c], c.tx); c.closed || c.tx != awaited[c] || c.routing == nil {
+			return true
+		}
+		kept, keeps := c.routing.Kept()
+		if !keeps {
 			return true
 		}
 		if now := poll.Now(); c.parting.Observe(c.sight(now), began, now).Stage() == closing.CutOff {
 			c.abort()
 		}
-		_, shard := c.shardLayout(c.routing.kept)
-		return shard.Primary.Node == s.options.Self.ID
+		return s.options.Backend.Layout().Shards[s.options.Cluster.ShardOf(kept)].Primary.Node == s.options.Self.ID
 	}
 	for conns := s.connections(); ctx.Err() == nil && poll.Now()-began < closing.ServingTime; time.Sleep(closing.PollInterval) {
 		if conns = slices.DeleteFunc(conns, ended); len(conns) == 0 {

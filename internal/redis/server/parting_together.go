@@ -63,7 +63,7 @@ func (s *Server) closeTogether(ctx context.Context, began time.Duration) {
 		}
 		c.mu.Unlock()
 	}
-	if !watching && s.turns.watched.Swap(false) { // or the other nodes would refuse transactions once this one has gone
+	if !watching && s.routes.ForgetWatchers() { // or the other nodes would refuse transactions once this one has gone
 		wait = askingTime // in which they hear of that
 	}
 	time.Sleep(wait)
@@ -132,7 +132,7 @@ func (c *conn) putsOff(args [][]byte) bool {
 func (c *conn) endsPipeline() bool {
 	followed := func() bool { return c.waitingBytes() > 1 }
 	if !followed() {
-		c.awaitAtMost(c.input.NewestAt+c.server.limits.passingTime-c.now, func() bool {
+		c.awaitAtMost(c.input.NewestAt+c.server.limits.PassingTime-c.now, func() bool {
 			c.readAhead()
 			return followed()
 		})

@@ -15,7 +15,7 @@ func (c *conn) announce() {
 // awaitsRound reports whether its next input can wait so. A write that had to be passed on would miss its leader's beat.
 func (c *conn) awaitsRound() bool {
 	last := c.output.Last()
-	return last != nil && c.routing != nil && !last.shape.readOnly && c.output.Waiting() == 0 && c.leads(last.shape.slot)
+	return last != nil && c.routing != nil && !last.shape.readOnly && c.output.Waiting() == 0 && c.server.routes.Leads(last.shape.slot)
 }
 
 func (c *conn) setPatient(patient bool) {

@@ -12,13 +12,14 @@ import (
 	"github.com/homestead-db/homestead/internal/core/proxy"
 	"github.com/homestead-db/homestead/internal/lab/knownbug"
 	"github.com/homestead-db/homestead/internal/redis/redirect"
+	"github.com/homestead-db/homestead/internal/redis/route"
 )
 
 const refusedAsPassed = "-TRYAGAIN: …later ones…"
 
 // startDrainedRig returns a primary of the key b that passes c on, and a client of its.
 func startDrainedRig(t *testing.T, maxDrainTime time.Duration) (routedRig, *peer) {
-	r := startRoutedRig(t, func(l *limits) { l.maxDrainTime = maxDrainTime })
+	r := startRoutedRig(t, func(l *limits) { l.MaxDrainTime = maxDrainTime })
 	r.backend.turn(0, 3, 3, topology.Settled)
 	r.backend.turn(1, 2, 2, topology.Turning) // so that nothing is redirected
 	return r, r.dialNamed("ioredis")
@@ -64,7 +65,7 @@ func TestADrainReportsARequestWhoseSlotMovesAsItWaits(t *testing.T) {
 func TestAWriteBehindMoreThanADrainSearchesIsRefused(t *testing.T) {
 	const fillers = 6
 	r, p := startDrainedRig(t, time.Hour)
-	filler := "SET b " + strings.Repeat("x", maxSearchedBytes/4)
+	filler := "SET b " + strings.Repeat("x", route.MaxSearchedBytes/4)
 	p.play(filler + " -> OK") // so that it reads far ahead
 	r.backend.turn(0, 2, 2, topology.Settled)
 	r.backend.turn(0, 3, 3, topology.Settled)
@@ -124,7 +125,7 @@ func TestARequestThatADrainHasSeenIsNotRedirected(t *testing.T) {
 }
 
 func TestOnlyAClientThatAwaitsItsWritesHasOneRedirected(t *testing.T) {
-	r := startRoutedRig(t, func(l *limits) { l.awaitedCalls = 2 })
+	r := startRoutedRig(t, func(l *limits) { l.AwaitedCalls = 2 })
 	r.dialNamed("ioredis").play("INCR c -> 1\nINCR c -> 2\nINCR c -> " + movedC)
 }
 
@@ -133,7 +134,7 @@ func TestANamelessClientsMapListsReplicas(t *testing.T) {
 }
 
 func TestADrainDoesNotWaitForInputThatWillNeverRun(t *testing.T) {
-	r := startRoutedRig(t, func(l *limits) { l.maxDrainTime, l.patience = time.Hour, time.Hour })
+	r := startRoutedRig(t, func(l *limits) { l.MaxDrainTime, l.patience = time.Hour, time.Hour })
 	p := r.dialNamed("ioredis")
 	p.send("QUIT", "INCR c")
 	p.expect("OK")
@@ -171,7 +172,7 @@ func testBacklog(t *testing.T, atOnce int) {
 }
 
 func TestARequestIsRefusedIfAnotherNodeIsSilentAndTheNextGoesOnWaiting(t *testing.T) {
-	r := startRoutedRig(t, func(l *limits) { l.maxWaitTime = 0 })
+	r := startRoutedRig(t, func(l *limits) { l.MaxWaitTime = 0 })
 	r.backend.turn(0, 3, 3, topology.Settled)
 	p, barriers := r.dialNamed("ioredis"), make(chan barrier, 8)
 	r.backend.barriers.Store(&barriers)
@@ -194,9 +195,9 @@ func TestALoadOnANodesOwnSlotsHoldsUpNoDrain(t *testing.T) {
 	r.awaitDrain(t)
 }
 
-// Other clients' first requests for a shard wait for the drain, and are refused after maxWaitTime.
+// Other clients' first requests for a shard wait for the drain, and are refused after MaxWaitTime.
 func TestALargeBacklogForMovedSlotsHoldsUpNoDrain(t *testing.T) {
-	r, p := startDrainedRig(t, defaultRouteLimits.maxDrainTime)
+	r, p := startDrainedRig(t, route.DefaultLimits.MaxDrainTime)
 	r.backend.hold()
 	p.send("INCR c", "DBSIZE", "INCR c")
 	first := r.backend.take(t, 1)
@@ -207,7 +208,7 @@ func TestALargeBacklogForMovedSlotsHoldsUpNoDrain(t *testing.T) {
 	began := time.Now()
 	r.Drain()
 	knownbug.Expect(t, "cluster-port-waits-without-a-deadline", func(t testing.TB) {
-		if took := time.Since(began); took > defaultRouteLimits.maxWaitTime {
+		if took := time.Since(began); took > route.DefaultLimits.MaxWaitTime {
 			t.Errorf("the drain took %v", took)
 		}
 	})

@@ -37,7 +37,7 @@ func (h heir) AwaitDrains(requests []topology.Redirect, done func(topology.Drain
 
 // startPrimaries returns the old and the new primary of the key c.
 func startPrimaries(t *testing.T, patience time.Duration) (old, next routedRig) {
-	old = startRoutedRig(t, func(l *limits) { l.fetchTime, l.redirectInterval = patience, time.Hour })
+	old = startRoutedRig(t, func(l *limits) { l.FetchTime, l.RedirectInterval = patience, time.Hour })
 	layout := *old.backend.Layout()
 	layout.Shards = slices.Clone(layout.Shards)
 	layout.Shards[1] = topology.ShardLayout{Leader: portOf(3, 0), Primary: portOf(3, 10), Phase: topology.Settled, Turned: layout.Serial}
@@ -75,7 +75,7 @@ func TestARedirectedRequestThatWasPassedIsRefused(t *testing.T) {
 }
 
 func TestOnlyANodeWithoutSlotsRedirectsAmidARun(t *testing.T) {
-	r := startRoutedRig(t, func(l *limits) { l.redirectInterval, l.fetchTime = time.Hour, 0 })
+	r := startRoutedRig(t, func(l *limits) { l.RedirectInterval, l.FetchTime = time.Hour, 0 })
 	run := func(version, first string) {
 		t.Helper()
 		p := r.dialNamed("ioredis")
@@ -99,7 +99,7 @@ func TestOnlyANodeWithoutSlotsRedirectsAmidARun(t *testing.T) {
 	r.awaitIdle()
 	r.backend.turn(1, 2, 2, topology.Settled)
 	p.send("SET c 2")
-	r.awaitConn("it has seen the overlap", func(c *conn) bool { return c.routing.overlaps })
+	r.awaitConn("the second waits, and so has seen the overlap", func(c *conn) bool { return c.work != nil })
 	r.backend.answer(first)
 	p.expect("OK", movedC)
 }
@@ -157,7 +157,7 @@ func TestAStopKeepsItsPortOpenForAKeptSlot(t *testing.T) {
 
 func TestAHoldCountsAgainstTheRequest(t *testing.T) {
 	const held = 50 * time.Millisecond
-	r := startRoutedRig(t, func(l *limits) { l.fetchTime, l.roomTimeout = time.Hour, time.Hour })
+	r := startRoutedRig(t, func(l *limits) { l.FetchTime, l.roomTimeout = time.Hour, time.Hour })
 	p := r.dialNamed("ioredis")
 	p.play("GET c -> " + movedC)
 	r.backend.hold()

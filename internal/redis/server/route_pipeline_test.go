@@ -7,6 +7,7 @@ import (
 
 	"github.com/homestead-db/homestead/internal/base/partition"
 	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/redis/route"
 )
 
 // keysLedElsewhere returns n, in slots of their own. None is in the shard of c.
@@ -64,10 +65,10 @@ func TestADrainedNodeSendsAllOfAConnectionsRequestsToOneNode(t *testing.T) {
 }
 
 func TestManyRedirectsLetNoRequestPassAnEarlierOne(t *testing.T) {
-	r := startRoutedRig(t, func(l *limits) { l.fetchTime = time.Hour })
+	r := startRoutedRig(t, func(l *limits) { l.FetchTime = time.Hour })
 	p := r.dialNamed("ioredis")
 	p.play("INCR c -> " + movedC)
-	for _, key := range r.keysLedElsewhere(maxMoves) {
+	for _, key := range r.keysLedElsewhere(route.MaxMoves) {
 		p.play("WATCH " + key + " -> -MOVED…")
 	}
 	p.send("INCR c")

@@ -32,7 +32,7 @@ func TestNoWritePassesOneThatIsBehindABarrier(t *testing.T) {
 }
 
 func TestAWaitForQueuedRequestsEnds(t *testing.T) {
-	r := startRoutedRig(t, func(l *limits) { l.maxDrainTime = 0 })
+	r := startRoutedRig(t, func(l *limits) { l.MaxDrainTime = 0 })
 	barriers := make(chan barrier, 1)
 	r.backend.barriers.Store(&barriers)
 	r.backend.turn(0, 3, 3, topology.Settled)
@@ -61,7 +61,7 @@ func (r routedRig) answerBarriers(t *testing.T, epoch func(n uint64) uint64) (co
 }
 
 func TestAClientThatGoesOnWritingAtAnotherNodeStarvesNobody(t *testing.T) {
-	r := startRoutedRig(t, func(l *limits) { l.maxDrainTime, l.maxWaitTime, l.roomTimeout = 10*time.Second, time.Hour, time.Hour })
+	r := startRoutedRig(t, func(l *limits) { l.MaxDrainTime, l.MaxWaitTime, l.roomTimeout = 10*time.Second, time.Hour, time.Hour })
 	count := r.answerBarriers(t, func(n uint64) uint64 { return n / 10 })
 	r.dialNamed("node-redis").play("INCR b -> 1\nINCR b -> 2")
 	if count.Load() != 20 {
@@ -71,7 +71,7 @@ func TestAClientThatGoesOnWritingAtAnotherNodeStarvesNobody(t *testing.T) {
 
 func TestABacklogThatStandsStillHoldsUpAPipelineOnlyOnce(t *testing.T) {
 	const requests = 2000 // which would outlast the test if each had its full wait
-	r := startRoutedRig(t, func(l *limits) { l.maxDrainTime, l.maxWaitTime = 200*time.Millisecond, time.Hour })
+	r := startRoutedRig(t, func(l *limits) { l.MaxDrainTime, l.MaxWaitTime = 200*time.Millisecond, time.Hour })
 	r.answerBarriers(t, func(uint64) uint64 { return 1 })
 	p, began := r.dialNamed("node-redis"), time.Now()
 	p.send(slices.Repeat([]string{"INCR b"}, requests)...)
@@ -83,7 +83,7 @@ func TestABacklogThatStandsStillHoldsUpAPipelineOnlyOnce(t *testing.T) {
 }
 
 func TestAWaitCoversWhatWasQueuedBehindARedirect(t *testing.T) {
-	r := startRoutedRig(t, func(l *limits) { l.maxDrainTime, l.maxWaitTime, l.roomTimeout = time.Hour, time.Hour, time.Hour })
+	r := startRoutedRig(t, func(l *limits) { l.MaxDrainTime, l.MaxWaitTime, l.roomTimeout = time.Hour, time.Hour, time.Hour })
 	barriers := make(chan barrier, 1)
 	r.backend.barriers.Store(&barriers)
 	r.backend.turn(0, 3, 3, topology.Settled)

@@ -46,7 +46,7 @@ type routedRig struct {
 
 func startRoutedRig(t *testing.T, adjust func(*limits)) routedRig {
 	r := startRig(t, func(o *Options, l *limits) {
-		if o.Self.ClusterAddr, l.awaitedCalls = "127.0.0.1:13", 0; adjust != nil {
+		if o.Self.ClusterAddr, l.AwaitedCalls = "127.0.0.1:13", 0; adjust != nil {
 			adjust(l)
 		}
 	})
@@ -73,7 +73,7 @@ func (r *rig) dialNamed(library string) *peer {
 }
 
 // Each redirect is then due at once, so that its absence shows something.
-func eager(l *limits) { l.redirectInterval = 0 }
+func eager(l *limits) { l.RedirectInterval = 0 }
 
 func TestEveryClientIsShownTheClusterPorts(t *testing.T) {
 	r := startRoutedRig(t, nil)
@@ -139,7 +139,7 @@ func TestOnlyTheClusterPortRefusesSeveralSlots(t *testing.T) {
 }
 
 func TestALoneRequestIsRedirectedOnlyNowAndThen(t *testing.T) {
-	r := startRoutedRig(t, func(l *limits) { l.redirectInterval = time.Hour })
+	r := startRoutedRig(t, func(l *limits) { l.RedirectInterval = time.Hour })
 	r.dialNamed("node-redis").play("INCR b -> 1\nINCR c -> " + movedC + "\nINCR a -> 1\nGET b -> \"1\"")
 	r.anyKey.dial().play("GET c -> nil")
 }
@@ -152,7 +152,7 @@ func TestARequestIsNotRedirectedPastOneBehindIt(t *testing.T) {
 }
 
 func TestARedirectWaitsForWhatIsStillComing(t *testing.T) {
-	r := startRoutedRig(t, func(l *limits) { l.passingTime = time.Hour })
+	r := startRoutedRig(t, func(l *limits) { l.PassingTime = time.Hour })
 	p := r.dialNamed("ioredis")
 	r.backend.hold()
 	p.send("INCR b", "INCR c")
@@ -166,7 +166,7 @@ func TestARedirectWaitsForWhatIsStillComing(t *testing.T) {
 }
 
 func TestATransactionBeginsOnlyAtThePrimary(t *testing.T) {
-	r := startRoutedRig(t, func(l *limits) { l.redirectInterval = time.Hour })
+	r := startRoutedRig(t, func(l *limits) { l.RedirectInterval = time.Hour })
 	p := r.dialNamed("ioredis")
 	p.play("GET a -> -MOVED…") // which uses up the redirect of a plain request
 	p.send("WATCH c", "MULTI", "INCR c", "INCR c", "EXEC")
@@ -179,7 +179,7 @@ func TestATransactionBeginsOnlyAtThePrimary(t *testing.T) {
 }
 
 func TestAnOpenTransactionOutlastsATurnAndANewOneWaitsForIt(t *testing.T) {
-	r := startRoutedRig(t, func(l *limits) { l.redirectInterval, l.maxTurnTime = 0, time.Hour })
+	r := startRoutedRig(t, func(l *limits) { l.RedirectInterval, l.MaxTurnTime = 0, time.Hour })
 	open, late := r.dialNamed("ioredis"), r.dialNamed("ioredis")
 	open.play("WATCH b -> OK")
 	r.backend.turn(0, 1, 3, topology.Turning)
@@ -217,7 +217,7 @@ func TestAClientThatDoesNotAwaitItsWritesHasOnlyReadsRedirected(t *testing.T) {
 }
 
 func TestAnotherSlotsWatchLetsNoRequestPassARedirectedOne(t *testing.T) {
-	r := startRoutedRig(t, func(l *limits) { l.fetchTime = time.Hour })
+	r := startRoutedRig(t, func(l *limits) { l.FetchTime = time.Hour })
 	p := r.dialNamed("ioredis")
 	p.play("INCR c -> " + movedC + "\nWATCH b -> OK")
 	p.send("INCR c")
@@ -281,25 +281,4 @@ func TestASlotMapIsEncodedOnceForEachLayout(t *testing.T) {
 	}
 	r.backend.turn(0, 2, 2, topology.Settled)
 	r.dial().play(`CLUSTER SLOTS -> [[0 15 ["127.0.0.1" 12 …`)
-}
-
-// Each request of a pipeline for another node's slot asks this, and late replies make its client send it all again.
-func TestAPipelineIsSearchedOnlyOnceForWhatFollows(t *testing.T) {
-	c := &conn{routing: new(routing), work: borrowWorkspace()}
-	for _, input := range []string{"INCR a", "nn INCR bob"} {
-		c.input.Add([]byte(input), 0)
-	}
-	if !c.mayFollow([]byte("ann")) {
-		t.Error("a name that two arrivals share is missed")
-	}
-	bob := []byte("bob")
-	if copies := testing.AllocsPerRun(1, func() { *c.routing = routing{}; c.mayFollow(bob) }); copies > 0 {
-		t.Errorf("a search makes %v copies", copies)
-	}
-	if c.routing.ranBytes = uint64(len("INCR ann INCR ")); !c.mayFollow([]byte("eve")) {
-		t.Error("it searches again before the request that it has found")
-	}
-	if c.routing.ranBytes++; c.mayFollow([]byte("eve")) {
-		t.Error("it never searches again")
-	}
 }

@@ -53,7 +53,7 @@ func TestARedirectedWatchLeavesAnOpenOneItsSlot(t *testing.T) {
 }
 
 func TestAWatchIsTakenOnlyWhereMapsSendItsExec(t *testing.T) {
-	r := startRoutedRig(t, func(l *limits) { l.maxTurnTime = 0 })
+	r := startRoutedRig(t, func(l *limits) { l.MaxTurnTime = 0 })
 	for _, phase := range []topology.Phase{topology.Leaderless, topology.Turning} {
 		r.backend.turn(1, 3, 2, phase)
 		r.dialNamed("ioredis").play("WATCH c -> " + movedC)
@@ -68,7 +68,7 @@ func TestAWatchIsTakenOnlyWhereMapsSendItsExec(t *testing.T) {
 }
 
 func TestANewPrimaryLetsEarlierRequestsPass(t *testing.T) {
-	r := startRoutedRig(t, func(l *limits) { l.fetchTime = time.Hour })
+	r := startRoutedRig(t, func(l *limits) { l.FetchTime = time.Hour })
 	barriers := make(chan barrier, 8)
 	r.backend.barriers.Store(&barriers)
 	p, other := r.dialNamed("ioredis"), r.dialNamed("go-redis") // which awaits all that it sends, and so never waits
@@ -95,7 +95,7 @@ func TestANewPrimaryLetsEarlierRequestsPass(t *testing.T) {
 }
 
 func TestADrainWaitsForWhatIsPassedOn(t *testing.T) {
-	r := startRoutedRig(t, func(l *limits) { l.maxDrainTime = time.Hour })
+	r := startRoutedRig(t, func(l *limits) { l.MaxDrainTime = time.Hour })
 
 	p := r.dialNamed("ioredis")
 	r.backend.turn(1, 2, 2, topology.Turning) // so that nothing is redirected
@@ -113,7 +113,7 @@ func TestADrainWaitsForWhatIsPassedOn(t *testing.T) {
 }
 
 func TestADrainDoesNotWaitForABlockingRead(t *testing.T) {
-	r := startRoutedRig(t, func(l *limits) { l.maxDrainTime = time.Hour })
+	r := startRoutedRig(t, func(l *limits) { l.MaxDrainTime = time.Hour })
 	blocked := r.dialNamed("ioredis")
 	blocked.send("PING", "BLPOP b 0", "PING")
 	blocked.expect("PONG")

@@ -51,7 +51,7 @@ func (s *Server) admit(accepted net.Conn, resumedAt time.Duration, bySlot bool) 
 	c := newConn(s, accepted, s.accepted)
 	c.parting.Held = s.ending.Begun()
 	if c.lateness.resumedAt = resumedAt; bySlot {
-		c.routing = new(routing)
+		c.routing, c.guard.Routed = s.routes.NewConn(host{c}, &c.input, &c.guard), true
 	}
 	if s.conns[c] = struct{}{}; !s.seat(c) {
 		c.leaveLobby = s.lobby.Enter(s.lobbyRoom(), c.turnAway)

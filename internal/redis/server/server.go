@@ -39,6 +39,7 @@ import (
 	"github.com/homestead-db/homestead/internal/redis/handshake"
 	"github.com/homestead-db/homestead/internal/redis/keyspace"
 	"github.com/homestead-db/homestead/internal/redis/pubsub"
+	"github.com/homestead-db/homestead/internal/redis/route"
 	"github.com/homestead-db/homestead/internal/redis/script"
 	"github.com/homestead-db/homestead/internal/redis/session"
 	"github.com/homestead-db/homestead/internal/redis/slotmap"
@@ -143,11 +144,11 @@ type Server struct {
 	streamBase call.Stream
 	keyspace   keyspace.Counter
 
-	turns                turns
-	watches              *watches.Ledger
-	maps                 atomic.Pointer[slotmap.Set]
-	commands, redirected atomic.Uint64
-	commandsPerSecond    atomic.Uint64
+	routes            *route.Node
+	watches           *watches.Ledger
+	maps              atomic.Pointer[slotmap.Set]
+	commands          atomic.Uint64
+	commandsPerSecond atomic.Uint64
 
 	// Refusals may be read by any goroutine.
 	Refusals admission.Refusals
@@ -209,7 +210,8 @@ func newServer(o Options, l limits) (*Server, error) {
 		conns:      make(map[*conn]struct{}),
 	}
 	s.keyspace.Cluster, s.keyspace.Do = o.Cluster, s.submitAll
-	s.turns.redirects.Patience, s.blocked.Patience = l.fetchTime, l.blindTime
+	s.blocked.Patience = l.blindTime
+	s.openRoutes()
 	s.scheduler, s.firstQueue = fiber.NewScheduler(o.Loop)
 	s.windows = newWindows(o.Cluster.MaxShards(), s.budget, o.ProcessorsFull)
 	if o.TLS != nil {
@@ -298,7 +300,7 @@ func (s *Server) Stats() Stats {
 	return Stats{
 		Connections: len(s.conns), BufferedBytes: s.budget.Used(),
 		Accepted: s.accepted, Rejected: s.rejected.Load(), Dropped: s.dropped.Load(),
-		AuthFailures: s.authFailures.Load(), Commands: s.commands.Load(), Redirected: s.redirected.Load(),
+		AuthFailures: s.authFailures.Load(), Commands: s.commands.Load(), Redirected: s.routes.Redirected(),
 		Refused: s.refused.Load(), Unknown: s.unknown.Load(), PubSub: s.hub.Stats(),
 	}
 }

@@ -1,25 +1,22 @@
 package server
 
 import (
+	"errors"
 	"strings"
 
-	"github.com/homestead-db/homestead/internal/base/partition"
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/redis/command"
 	"github.com/homestead-db/homestead/internal/redis/resp"
 	"github.com/homestead-db/homestead/internal/redis/txn"
 )
 
-const (
-	errClosing     refusal = tryAgain + "the node is closing its connections"
-	errWatchFailed refusal = tryAgain + "the transaction's WATCH had failed"
-)
+const errWatchFailed refusal = tryAgain + "the transaction's WATCH had failed"
 
 func errNested(name string) error {
 	return refusalf("ERR Command '%s' not allowed inside a transaction", name)
 }
 
-func (c *conn) inMulti() bool { return c.tx != nil && c.tx.Open }
+func (c *conn) inMulti() bool { return c.tx.InMulti() }
 
 // endsMulti reports whether a command runs at once, even inside MULTI.
 func endsMulti(spec *command.Spec) bool {
@@ -108,46 +105,17 @@ func (c *conn) watch(keys [][]byte) error {
 	if c.inMulti() {
 		return c.leaveOut(errNested("watch"))
 	}
-	displaces := !c.abandonsWatchFor(keys) && c.displacesWatch(partition.Of(keys[0]))
-	leftOver := c.abandonsWatchFor(keys) && c.tx.WatchedAcross()
-	if displaces || c.abandonsWatchFor(keys) {
+	if err := c.guard.Watch(keys, c.beginWatching, c.reserve); err != nil && c.stopped.Load() && errors.Is(err, txn.ErrClosing) {
 		c.tx = nil
-	}
-	if c.tx == nil && !c.beginWatching() {
-		if c.stopped.Load() {
-			return nil
-		}
-		c.transaction()
-		c.tx.Obstacle, c.tx.LeftOver = errClosing, leftOver
-		return errClosing
-	}
-	tx := c.tx
-	if tx.Doubted = tx.Doubted || displaces; leftOver {
-		tx.Obstacle, tx.LeftOver = errLeftOver, true
-	}
-	var err error = txn.ErrCrossSlot
-	if tx.Join(keys) {
-		err = c.reserve(keys)
-	}
-	if err == nil {
-		keys = cloneWords(keys)
-		err = c.announceWatch(keys)
-	}
-	if err != nil {
-		tx.Obstacle = err
+		return nil
+	} else if err != nil {
 		return err
 	}
+	tx, keys := c.tx, cloneWords(keys)
 	tx.Capture()
 	c.prepareCommand(call.Read, tx.Partition, keys).Program.Mode = command.Versions
 	c.dispatch(shape{render: func(out []byte, result *call.Result) []byte { return appendCaptured(out, tx, keys, result) }})
 	return nil
-}
-
-// abandonsWatchFor reports whether every WATCH so far has failed, gone astray or been followed by one in another partition,
-// and the client has gone on to another still. Pools reuse such a connection without UNWATCH.
-func (c *conn) abandonsWatchFor(keys [][]byte) bool {
-	tx := c.tx
-	return tx != nil && tx.Elsewhere(keys) && (!tx.Guarded() || c.watchWentAstray() || tx.WatchedAcross())
 }
 
 func appendCaptured(out []byte, tx *txn.Transaction, keys [][]byte, result *call.Result) []byte {
@@ -175,7 +143,7 @@ func (c *conn) exec() error {
 		tx.Partition, tx.Obstacle = c.locate(tx.Commands()...)
 	}
 	if tx.Partition != nil && !tx.Doomed() {
-		tx.Obstacle = c.seekWatch(tx)
+		tx.Obstacle = c.guard.Seek(tx)
 	}
 	plan, err := tx.Plan()
 	switch {

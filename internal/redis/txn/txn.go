@@ -1,5 +1,5 @@
 // Package txn holds a connection's transaction, from WATCH or MULTI up to EXEC, and decides what that is to run.
-// It has no clock, socket or goroutine.
+// It has no clock, socket or goroutine, and a Guard waits only through its Host.
 //
 // A client that pipelines sends EXEC before it learns that anything has failed. So whatever leaves a command or a WATCH
 // out also stands in the way of that EXEC, which would be partial or unguarded.
@@ -58,6 +58,9 @@ type Transaction struct {
 	bytes, words int // against the limit on a request
 	heldBytes    int // of memory
 }
+
+// InMulti reports whether there is one, and it has had MULTI.
+func (tx *Transaction) InMulti() bool { return tx != nil && tx.Open }
 
 // Commands returns those that are to run in its partition.
 func (tx *Transaction) Commands() [][][]byte { return tx.commands }
