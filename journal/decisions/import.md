@@ -37,11 +37,15 @@ The cut-over walked every key, with the application stopped: a minute for five m
 
 A digest of each side would need no trust in notices, but `DEBUG DIGEST` blocks the source while it reads every key, and managed services refuse it. Walking again and again while following would load the source for days, and still leave the last changes to notices.
 
+With five million keys, in two regions 60 ms apart and on four cores, the walk took 88 s and the cut-over 1.4 s, or 1.8 s up to the exit. A first run took 2.2 s up to the exit. It synced the whole state file of 200 MB before the verdict, and that is now done before `Following`.
+
 The source's count is now kept for each name, as notices change it. Keys go on expiring, so it is taken on both sides of the source's own. My first version took it only before, and a hash that went in between stood in for a hidden key, which `TestAnImportsVerdictIsTrue` caught. My second read those hashes through the workers, whose deletions wait 200 ms for a survey, and so never found a still moment.
+
+`TestACutOverReadsLittleAndMissesNothing` has each row, with four times the sample's keys. Its changes of every kind also passed once from Redis 6.2 and 8.8, and its expiries from 8.8.
 
 ## State on disk
 
-Claims and the comparison's sets were Go maps. They are now one extendible hash table for each worker, in unlinked files, which the state file fills again on a resumption. So that file's format and its safety are as they were. Pebble was not tried: the lookups are random and need no order or durability. A mapped file would count as the process's memory.
+Claims and the comparison's sets were Go maps. They are now one extendible hash table for each worker, in unlinked files, which the state file fills again on a resumption. So that file's format and its safety are as they were. Five million keys peaked at 332 and 347 MB in two runs, and 100,000 at 240 MB, where the maps took 405 MB for one million. The files' pages are in the kernel's cache, which those figures leave out. Pebble was not tried: the lookups are random and need no order or durability. A mapped file would count as the process's memory.
 
 ## JSON lines
 
