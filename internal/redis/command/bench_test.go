@@ -68,6 +68,29 @@ func BenchmarkSortedSet(b *testing.B) {
 	}, "zrange k 0 -1", "zunionstore c 2 k k")
 }
 
+// BenchmarkManyNames has commands on twenty keys or members, of more than the processor's cache holds.
+func BenchmarkManyNames(b *testing.B) {
+	const members = 500_000
+	h := newHome(b)
+	h.fill("hset", "k", members)
+	for i := range members {
+		h.do(fmt.Sprint("set m", i, " ", i))
+	}
+	for _, start := range []string{"mget", "exists", "hmget k"} {
+		b.Run(start, func(b *testing.B) {
+			programs := make([]*Program, 20_000)
+			for i := range programs {
+				text := start
+				for j := range 20 {
+					text += fmt.Sprint(" m", mix(uint64(20*i+j))%members)
+				}
+				programs[i] = program(Single, text)
+			}
+			h.measure(b, func(i int) *Program { return programs[i%len(programs)] })
+		})
+	}
+}
+
 func BenchmarkLargeValues(b *testing.B) {
 	h := newHome(b)
 	for _, text := range []string{

@@ -32,6 +32,7 @@ func removeMembers(k kind) handler {
 			return err
 		}
 		before := o.count
+		o.expectMembers(args[2:], 1)
 		for _, name := range args[2:] {
 			o.delete(name)
 		}

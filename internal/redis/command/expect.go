@@ -20,3 +20,34 @@ func (r *Runner) Expect(p *Program, name []byte, nameHash uint64, visit func(sto
 		}
 	}
 }
+
+// A command has from leastExpected up to mostExpected of its keys or members loaded together, so that its waits for memory overlap.
+const leastExpected, mostExpected = 3, 64
+
+// expectKeys takes every so many of some words for a key.
+func (r *Runner) expectKeys(words [][]byte, step int) {
+	r.expectEach(store.Records, words, step, func(key []byte) []byte {
+		r.key = AppendRecordKey(r.key[:0], key)
+		return r.key
+	})
+}
+
+// expectMembers takes every so many for a member's name.
+func (o *object) expectMembers(words [][]byte, step int) {
+	if o.spread() {
+		o.r.expectEach(store.Members, words, step, func(name []byte) []byte { return o.bucketKey(o.hash(name)) })
+	}
+}
+
+func (r *Runner) expectEach(space store.Space, words [][]byte, step int, keyOf func(word []byte) []byte) {
+	if r.tx == nil || len(words) <= (leastExpected-1)*step {
+		return
+	}
+	const longestBytes = 256 // a longer one takes longer to hash than to wait for
+	for i := 0; i < min(len(words), mostExpected*step); i += step {
+		if len(words[i]) <= longestBytes {
+			r.tx.Expect(space, keyOf(words[i]))
+		}
+	}
+	r.tx.LoadExpected()
+}

@@ -26,6 +26,7 @@ func (r *Runner) setFields(args [][]byte) (added int, err error) {
 		return 0, err
 	}
 	before := o.count
+	o.expectMembers(args[2:], 2)
 	for i := 2; i < len(args); i += 2 {
 		o.put(entry{args[i], args[i+1]})
 		o.setDeadline(args[i], 0)
@@ -56,6 +57,7 @@ func hmget(r *Runner, args [][]byte) error {
 		return err
 	}
 	r.array(len(args) - 2)
+	o.expectMembers(args[2:], 1)
 	for _, field := range args[2:] {
 		r.addOptional(o.lookup(field))
 	}

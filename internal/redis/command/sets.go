@@ -8,6 +8,7 @@ func sadd(r *Runner, args [][]byte) error {
 		return err
 	}
 	before := o.count
+	o.expectMembers(args[2:], 1)
 	for _, member := range args[2:] {
 		o.include(member)
 	}
@@ -27,6 +28,7 @@ func smismember(r *Runner, args [][]byte) error {
 		return err
 	}
 	r.array(len(args) - 2)
+	o.expectMembers(args[2:], 1)
 	for _, member := range args[2:] {
 		if _, ok := o.lookup(member); ok {
 			r.addCount(1)

@@ -105,6 +105,7 @@ func (r *Runner) addScored(args [][]byte, z zaddOptions) error {
 		return err
 	}
 	counted := 0
+	o.expectMembers(pairs[1:], 2)
 	for ; len(pairs) > 0; pairs = pairs[2:] {
 		score, _ := parseDouble(pairs[0])
 		old, found := o.scoreOf(pairs[1])
@@ -155,6 +156,7 @@ func zmscore(r *Runner, args [][]byte) error {
 		return err
 	}
 	r.array(len(args) - 2)
+	o.expectMembers(args[2:], 1)
 	for _, name := range args[2:] {
 		o.addScoreOf(name)
 	}

@@ -32,20 +32,30 @@ func (p *Pending) Expect(l *Lookahead, number topology.Slot, space Space, key []
 		prefetch.Value(&l.Batch, s)
 		prefetch.Value(&l.Batch, &p.latest[number%slotClasses])
 	}
-	name := b.name(space, key)
-	l.add(s, name.Hash, patchAheadBytes)
+	name := l.note(s, b, space, key)
 	if space != Headers { // which are seldom written
 		prefetch.Value(&l.Batch, p.bucket(pendingHash(number, name)))
 	}
-	switch space {
-	case Records:
-		l.expected = append(l.expected, expectedRecord{s, name.Beside(byte(History)).Hash, patchAheadBytes, true, 0},
-			expectedRecord{s, b.name(lists, groupOf(key)).Hash, 2 * prefetch.LineBytes, true, 0})
-	case Outcomes:
+	if space == Outcomes {
 		p.key = appendEntryKey(p.key[:0], number, key)
 		p.shard.outcomes.Load().Expect(&l.Batch, p.key)
-	default:
 	}
+}
+
+// Expect notes a key that the transaction is about to read, for LoadExpected.
+func (tx *Tx) Expect(space Space, key []byte) { tx.ahead.note(tx.slot, tx.slot.budget, space, key) }
+
+// LoadExpected starts bringing those into the processor's cache.
+func (tx *Tx) LoadExpected() { tx.ahead.Load() }
+
+// note takes a key of Records for a user's, which may be in History instead. It does not read the slot, which may be on its way.
+func (l *Lookahead) note(s *slot, b *budget, space Space, key []byte) table.Name {
+	name := b.name(space, key)
+	if l.add(s, name.Hash, patchAheadBytes); space == Records {
+		l.expected = append(l.expected, expectedRecord{s, name.Beside(byte(History)).Hash, patchAheadBytes, true, 0},
+			expectedRecord{s, b.name(lists, groupOf(key)).Hash, 2 * prefetch.LineBytes, true, 0})
+	}
+	return name
 }
 
 // add notes up to so many bytes of a record. The caller has added its slot to the batch.
