@@ -166,8 +166,8 @@ func (o *object) save() {
 		o.index(o.nextDeadline())
 		o.version = r.draw()
 		space := o.settle()
-		r.value = o.append(r.value[:0])
-		r.put(space, o.storeKey, r.value)
+		r.value = o.appendHead(r.value[:0])
+		r.putBoth(space, o.storeKey, r.value, o.payload)
 		if !o.exists {
 			r.report.Keys.Keys++
 		}

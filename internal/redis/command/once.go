@@ -135,17 +135,27 @@ func (p *Program) opens(seal uint64) bool {
 
 // digest identifies p's commands, whatever the case of their names.
 func (r *Runner) digest(p *Program) uint64 {
+	const copiedBytes = 128 // a longer word is hashed where it lies
+	var d xxhash.Digest
+	d.Reset()
 	b := r.value[:0]
 	for _, args := range p.Commands {
 		b = binary.AppendUvarint(b, uint64(len(args)))
 		for i := range args {
 			arg := asSent(args, i) // a repeat is one even if its user's patterns have changed
-			b = appendField(b, arg)
+			if b = binary.AppendUvarint(b, uint64(len(arg))); i > 0 && len(arg) > copiedBytes {
+				_, _ = d.Write(b) // never fails
+				_, _ = d.Write(arg)
+				b = b[:0]
+				continue
+			}
+			b = append(b, arg...)
 			for j := len(b) - len(arg); i == 0 && j < len(b); j++ {
 				b[j] |= 'a' - 'A'
 			}
 		}
 	}
 	r.value = b
-	return xxhash.Sum64(b)
+	_, _ = d.Write(b)
+	return d.Sum64()
 }

@@ -158,7 +158,10 @@ func (c *record) staysHistory(changes uint8, payloadBytes int) bool {
 
 func (c *record) overdue(nowMillis int64) bool { return c.deadline != 0 && c.deadline < nowMillis }
 
-func (c *record) append(b []byte) []byte {
+func (c *record) append(b []byte) []byte { return append(c.appendHead(b), c.payload...) }
+
+// appendHead appends all but the payload.
+func (c *record) appendHead(b []byte) []byte {
 	tag, timed := byte(c.kind), c.hasDeadlines()
 	if timed {
 		tag = byte(timedHashTag)
@@ -206,7 +209,7 @@ func (c *record) append(b []byte) []byte {
 	if c.kind == streamKind || timed {
 		b = appendField(b, c.summary)
 	}
-	return append(b, c.payload...)
+	return b
 }
 
 // parse fills a zero record from b, which the payload then aliases.
