@@ -275,7 +275,11 @@ func (g *Generation) presumeFinished(ctx context.Context, others []*Generation) 
 func (g *Generation) Checker() func(context.Context) error {
 	twin := &Generation{archive: g.archive, Shard: g.Shard, folder: g.folder, From: g.From, extents: map[segmentName]extent{}}
 	return func(ctx context.Context) error {
-		if err := twin.Load(WithoutJournals(ctx)); err != nil || twin.Finished {
+		err := twin.Load(WithoutJournals(ctx))
+		if err == nil && twin.Damage == nil {
+			err = twin.checkFormerJournals(ctx)
+		}
+		if err != nil || twin.Finished {
 			return cmp.Or(err, twin.Damage)
 		}
 		return fmt.Errorf("%s: %w", twin, ErrGone)

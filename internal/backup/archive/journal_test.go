@@ -159,3 +159,19 @@ func TestAMomentIsReadAfterItsPagesHaveBeenOverwritten(t *testing.T) {
 		}
 	})
 }
+
+func TestACheckFindsThatADeadWritersJournalLacksASlot(t *testing.T) {
+	journalTrial(t, 3, func(r *trial) {
+		r.keepUp(NewJournal(), must(r.resume()), 5)
+		dead, g := r.objects(journalsFolder), must(r.resume())
+		r.keepUp(NewJournal(), g, 5)
+		check := g.Checker()
+		r.check(check(r.Context()))
+		r.bucket.Edit(func(all map[string][]byte) { delete(all, dead[7]) })
+		if damage := must(r.archive.Catalog(r.Context())).Damage(); damage == nil {
+			r.Fatal("a reader does not miss the slot")
+		} else if err := check(r.Context()); !errors.Is(err, ErrDamaged) {
+			r.Errorf("the writer's check gives %v, though a reader finds that %v", err, damage)
+		}
+	})
+}

@@ -132,6 +132,21 @@ func (g *Generation) traceJournals(ctx context.Context) error {
 	return nil
 }
 
+// checkFormerJournals follows a Load without journals. The one that the head names is checked by its writer, but readers also
+// need those of writers that have died. If one of those lacks a slot, the generation is loaded as a reader would.
+func (g *Generation) checkFormerJournals(ctx context.Context) error {
+	for _, journal := range g.journals() {
+		if journal == g.named {
+			continue
+		} else if names, err := g.archive.names(ctx, journalsFolder+journal+"/"); err != nil {
+			return err
+		} else if len(names) > 0 && len(names) < slots {
+			return g.Load(ctx)
+		}
+	}
+	return nil
+}
+
 // leadsTo reports whether the generation is known to have all entries up to some positions.
 func (g *Generation) leadsTo(v lane.Vector) bool {
 	known := g.End.Cursor.Positions()
