@@ -46,6 +46,8 @@ type request struct {
 	spec    *command.Spec
 	command [][]byte
 	session *openSession
+	// parts counts the requests behind it that stand for its keys: see batch_parts.go.
+	parts int
 }
 
 type openSession struct {
@@ -67,17 +69,18 @@ func (c *conn) runBatch(buf []byte) (size int) {
 	}
 	c.parser.Reset(c.parser.Limits) // which may have begun on the first
 	c.passOn()
-	for i := 0; i < len(b.requests) && c.right != 0 && !c.stopped.Load(); i++ {
-		if i%call.MaxLookups == 0 {
-			c.lookUp(b.requests[i:min(i+call.MaxLookups, len(b.requests))])
-		}
+	for i, next, lookedUp := 0, 0, 0; i < len(b.requests) && c.right != 0 && !c.stopped.Load(); i = next {
 		r := &b.requests[i]
+		if next = i + 1 + r.parts; next > lookedUp {
+			lookedUp = min(max(next, i+call.MaxLookups), len(b.requests))
+			c.lookUp(b.requests[i:lookedUp])
+		}
 		size += r.size
 		b.behind = buf[size:]
-		if c.count(r.size); r.spec == nil || !c.readPlain(r) {
+		if c.count(r.size); (r.spec == nil || !c.readPlain(r)) && (r.parts == 0 || !c.readParts(b.requests[i+1:next])) {
 			b.cleared = false
 			c.run(r.args)
-		} else if w.untimed++; len(w.out) >= flushBytes || i == len(b.requests)-1 {
+		} else if w.untimed++; len(w.out) >= flushBytes || next == len(b.requests) {
 			b.cleared = false
 			c.throttle()
 		}
@@ -89,7 +92,7 @@ func (c *conn) runBatch(buf []byte) (size int) {
 func (c *conn) parseBatch(buf []byte) {
 	b, limits := c.work.batch, c.parser.Limits
 	limits.Words, b.passed.layout = min(limits.Words, proxy.MaxWords), c.layoutForReads()
-	for b.void.Clear(); len(b.requests) < call.MaxLookups || b.long && len(b.passed.batches) > 0 && len(b.requests) < proxy.MaxReads; {
+	for b.void.Clear(); len(b.requests) < call.MaxLookups || b.long && len(b.passed.batches) > 0 && len(b.requests) <= proxy.MaxReads-proxy.MaxWords; {
 		first := len(b.words)
 		words, size := resp.AppendWords(b.words, buf, limits)
 		if size == 0 {
@@ -117,6 +120,8 @@ func (c *conn) expect(r *request) (settings bool) {
 		spec = command.Lookup(args[0])
 	} else if spec != nil && spec.Flags&command.Connection != 0 {
 		return true
+	} else if spec == mgetSpec && c.expectParts(args) {
+		return false
 	}
 	if spec != nil && len(r.args) > 1 && (spec.Flags&command.Write != 0 || o.once != nil) && len(r.args[1]) <= command.MaxKeyBytes {
 		slot := partition.Slot(partition.Of(r.args[1]))
@@ -173,14 +178,8 @@ func (c *conn) lookUp(requests []request) {
 
 // readPlain answers a request without a call, unless it needs any of what dispatch does.
 func (c *conn) readPlain(r *request) bool {
-	w, key, spec := c.work, &r.key, r.spec
-	if b := w.batch; !b.cleared {
-		b.cleared = c.tx == nil && !c.wouldCache && c.leaveLobby == nil && c.expired() == nil && !c.settles()
-	}
-	if !w.batch.cleared || w.batch.void.Has(key.Slot) || c.right < access.Read && r.session == nil {
-		return false
-	}
-	if keys := c.user.Keys; keys != nil && (!keys.Allow(key.Key) || !keys.Allow(r.args[1])) || c.routing != nil && !c.routing.BelongsHere(key.Slot, c.now, c.allTraits()) {
+	w, spec := c.work, r.spec
+	if !c.mayReadPlain(r) {
 		return false
 	}
 	out, answered := c.appendPlain(w.out, r)
@@ -190,10 +189,27 @@ func (c *conn) readPlain(r *request) bool {
 	if w.out = out; r.session != nil {
 		spec = doSpec
 	}
-	if w.tally.Of(spec).Calls++; w.tally.Samples() {
+	w.tally.Of(spec).Calls++
+	c.sample(&r.key)
+	return true
+}
+
+func (c *conn) mayReadPlain(r *request) bool {
+	b, key := c.work.batch, &r.key
+	if !b.cleared {
+		b.cleared = c.tx == nil && !c.wouldCache && c.leaveLobby == nil && c.expired() == nil && !c.settles()
+	}
+	if !b.cleared || b.void.Has(key.Slot) || c.right < access.Read && r.session == nil {
+		return false
+	}
+	keys := c.user.Keys
+	return (keys == nil || keys.Allow(key.Key) && keys.Allow(r.args[1])) && (c.routing == nil || c.routing.BelongsHere(key.Slot, c.now, c.allTraits()))
+}
+
+func (c *conn) sample(key *call.Lookup) {
+	if c.work.tally.Samples() {
 		c.server.activity.Samples.Add(c.now, key.Key, key.Slot, false)
 	}
-	return true
 }
 
 func (c *conn) appendPlain(out []byte, r *request) (_ []byte, answered bool) {
