@@ -18,9 +18,9 @@ const (
 	sweepStepTime = 5 * time.Millisecond
 	minSweepKeys  = 8
 	// A walk that finds nothing rests for sweepInterval, or longer if that keeps all of a node's
-	// walks of its kind to about one part in sweepRest of a core.
-	sweepInterval = time.Second
-	sweepRest     = 250
+	// walks of its kind to about one part in so many of a core. Nobody notices a header that is left for longer.
+	sweepInterval              = time.Second
+	deadlinesRest, headersRest = 250, 1000
 	// vacantTime without a use lets an empty partition give up its header. Until then a user
 	// whose only key comes and goes keeps a home.
 	vacantTime = 30 * time.Second
@@ -61,16 +61,16 @@ func (l *leader) tickSweep(now time.Duration) {
 		return
 	}
 	if s.deadlines.due(now) && s.deleting < l.limits.SweepKeys {
-		l.take(&s.deadlines, l.overdueKeys(now))
+		l.take(&s.deadlines, deadlinesRest, l.overdueKeys(now))
 	}
 	if s.headers.due(now) {
-		l.take(&s.headers, l.vacantHeaders())
+		l.take(&s.headers, headersRest, l.vacantHeaders())
 	}
 }
 
 func (w *walk) due(now time.Duration) bool { return !w.busy && now >= w.at }
 
-func (l *leader) take(w *walk, look step) {
+func (l *leader) take(w *walk, parts time.Duration, look step) {
 	w.busy, w.keys = true, min(max(w.keys, minSweepKeys), l.limits.SweepKeys)
 	var act func() int
 	var took time.Duration
@@ -83,7 +83,7 @@ func (l *leader) take(w *walk, look step) {
 			return
 		}
 		leads := time.Duration(max(len(l.env.Held())/topology.CellSize, 2))
-		rest := min(max(sweepInterval, leads*sweepRest*took), 30*sweepInterval)
+		rest := min(max(sweepInterval, leads*parts*took), 30*sweepInterval)
 		found := act() * len(l.cluster.Regions) // each region has its share
 		if w.fruitful = found > 0; w.fruitful {
 			rest = min(rest, took*time.Duration(max(w.keys-found, 0))/time.Duration(found))
