@@ -28,6 +28,8 @@ const (
 	leastRest = time.Millisecond
 	// spellTime is how long background work keeps a processor. Each sleep costs two or three threads a wake-up.
 	spellTime = 4 * time.Millisecond
+	// turnTime is how long a checkpoint keeps the others waiting, if it rests meanwhile.
+	turnTime = 20 * time.Millisecond
 	// breathTime is the least that it then sleeps.
 	breathTime = 250 * time.Microsecond
 )
@@ -127,8 +129,9 @@ func (a *allowance) step(parts float64, work func()) {
 type Spell struct {
 	pacer *Pacer // nil if it holds none
 	of    chan struct{}
-	began time.Time
-	rests uint32 // the disk's, by then
+	taken time.Time
+	began time.Time // since it last slept
+	rests uint32    // the disk's, by then
 }
 
 // Begin waits for one of half the processors, which End gives back.
@@ -149,7 +152,8 @@ func (p *Pacer) begin(of chan struct{}) *Spell {
 func (s *Spell) take(p *Pacer) {
 	select {
 	case s.of <- struct{}{}:
-		s.pacer, s.began, s.rests = p, time.Now(), p.disk.rests.Load()
+		s.pacer, s.taken, s.rests = p, time.Now(), p.disk.rests.Load()
+		s.began = s.taken
 	case <-time.After(maxRest):
 	}
 }
@@ -161,13 +165,13 @@ func (s *Spell) Breathe() {
 	if p == nil || time.Since(s.began) <= spellTime || p.Hurried.Load() {
 		return
 	}
-	if rests := p.disk.rests.Load(); rests != s.rests && s.of == p.processors && len(s.of) == 1 && cap(s.of) > 1 {
-		s.began, s.rests = time.Now(), rests // it has slept already, and holds up nobody
-	} else {
-		s.End() // so that one shard's huge checkpoint holds up no other's
-		time.Sleep(breathTime)
-		s.take(p)
+	if rests := p.disk.rests.Load(); rests != s.rests && s.of == p.processors && s.began.Sub(s.taken) < turnTime {
+		s.began, s.rests = time.Now(), rests // it has just slept for the disk, or another has left its processor to do so
+		return
 	}
+	s.End() // so that one shard's huge checkpoint holds up no other's
+	time.Sleep(breathTime)
+	s.take(p)
 }
 
 // End ends the spell.
