@@ -200,7 +200,7 @@ func (a *applier) flush() {
 		if w.old = reader.Guess(w.name.Hash); w.old != 0 {
 			w.old.Expect(batch, 1)
 		} else {
-			a.account.blocks.Expect(a.store.budget.heap, batch, len(w.record), prefetch.LineBytes)
+			a.account.blocks.Expect(a.store.budget.heap, batch, len(w.record), patchAheadBytes)
 		}
 	}
 	patches := a.patches
@@ -296,8 +296,9 @@ func (a *applier) end() {
 	if s.active.members >= eagerMembers && a.warm.Load() {
 		s.active.sort(Members)
 	}
+	const lineEntries = prefetch.LineBytes / 8 // so that the hint seldom needs a store, which waits for all before it
 	room := s.active.entries[:cap(s.active.entries)]
-	if tail := &room[min(len(s.active.entries), len(room)-1)]; tail != s.tail.Load() {
+	if tail := &room[min(len(s.active.entries)&^(lineEntries-1), len(room)-1)]; tail != s.tail.Load() {
 		s.tail.Store(tail)
 	}
 	a.held, s.account = nil, nil
