@@ -2,6 +2,7 @@ package history
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -23,7 +24,8 @@ type Appender struct {
 	pacer     Pacer
 	offset    int64 // of the buffer
 	buffer    []byte
-	stepBytes int // as the pacer last said
+	large     []byte // see room
+	stepBytes int    // as the pacer last said
 }
 
 // Append opens or creates a file, to write from an offset that an earlier appender ended at.
@@ -53,9 +55,20 @@ func SyncDir(fs vfs.FS, path string) error {
 // End returns where the next byte goes.
 func (a *Appender) End() int64 { return a.offset + int64(len(a.buffer)) }
 
+const leastStepBytes = 128 << 10
+
+// room returns an empty slice in which to make the next Write, of up to so many bytes. Unless those are many, that then copies nothing.
+func (a *Appender) room(bytes int) []byte {
+	if bytes > leastStepBytes {
+		a.large = slices.Grow(a.large[:0], bytes)
+		return a.large
+	}
+	a.buffer = directio.Grow(a.buffer, bytes)
+	return a.buffer[len(a.buffer):]
+}
+
 // Write adds bytes, which it does not keep.
 func (a *Appender) Write(p []byte) (err error) {
-	const leastStepBytes = 128 << 10
 	for len(p) > 0 && err == nil {
 		n := min(len(p), leastStepBytes)
 		a.buffer, p = append(directio.Grow(a.buffer, n), p[:n]...), p[n:]

@@ -75,7 +75,8 @@ func (p Pointer) unreadable(err error) error { return p.damaged("cannot be read:
 // A zero in place of an entry pads the file to the end of its block. Lost entries may look
 // the same, so whoever reads a file through counts them.
 const (
-	checksumBytes = 4
+	checksumBytes  = 4
+	entryHeadBytes = binary.MaxVarintLen32 + checksumBytes + 1 // at most
 	// minEntryBytes lets one bit for each so many bytes say where entries start.
 	minEntryBytes = 64
 )
@@ -95,11 +96,11 @@ func (e *Extent) checksum(address uint64, covered []byte) uint32 {
 	return crc32.Update(uint32(address^address>>32)^e.Salt, castagnoli, covered)
 }
 
-func (e *Extent) appendEntry(buf []byte, address uint64, how method, body []byte) []byte {
+func (e *Extent) appendEntry(buf []byte, address uint64, how method, body, rest []byte) []byte {
 	start := len(buf)
-	buf = binary.AppendUvarint(buf, uint64(checksumBytes+1+len(body)))
+	buf = binary.AppendUvarint(buf, uint64(checksumBytes+1+len(body)+len(rest)))
 	sum := len(buf)
-	buf = append(append(buf, 0, 0, 0, 0, byte(how)), body...)
+	buf = append(append(append(buf, 0, 0, 0, 0, byte(how)), body...), rest...)
 	binary.LittleEndian.PutUint32(buf[sum:], e.checksum(address, buf[sum+checksumBytes:]))
 	return append(buf, make([]byte, max(0, start+minEntryBytes-len(buf)))...)
 }
