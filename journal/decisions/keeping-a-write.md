@@ -1,0 +1,78 @@
+# What twelve copies pay to keep a write
+
+## Problem
+
+Applying, checkpoints, merges and collections were over a quarter of the shop's CPU, 39% of a burst's on separate machines, and 60% of `orders.json`'s after its preload. The aim was to halve that. **It is met for collections and for a follower in the benchmark, and missed in a running shop,** where the gain is about a fifth.
+
+## How it was measured
+
+The host was a crowded virtual machine with AMD EPYC cores, on which two runs of one build differ by more than these changes. So half of a cluster's nodes ran each build, through a script given to `bench --binary`, and `pprof -focus` took the one profile apart by the program's name. These are seconds of CPU in six nodes, for `shop.json` at 400,000 with emulated disks. Each pair of columns is one run of 40 to 44 s, so compare only within a pair. Differences under 0.4 s are noise.
+
+| | Before | First changes | | First changes | Trims |
+|---|--:|--:|---|--:|--:|
+| Leaders applying | 8.1 | 7.5 | | 8.7 | 8.0 |
+| Followers, on the reactor | 3.1 | 4.0 | | 4.8 | 5.1 |
+| Followers, in the backlog's worker | 8.3 | 5.2 | | 5.2 | 5.4 |
+| Checkpoints | 14.7 | 16.8 | | 18.0 | 16.9 |
+| The first use of memory | 5.4 | 2.6 | | 3.8 | 3.7 |
+| Lookups in tables | 3.0 | 0.4 | | 0.4 | 0.5 |
+| Walks for overdue keys and vacant headers | 2.2 | 1.1 | | 0.9 | 0.3 |
+| Censuses | 0.4 | 1.7 | | 1.3 | 0.8 |
+| Go's scheduler, for all causes | 6.1 | 4.8 | | 4.9 | 4.4 |
+| **These together** | **51.3** | **44.1** | | **48.0** | **45.1** |
+| The whole node | 158.7 | 149.0 | | 162.7 | 161.1 |
+
+Checkpoints and censuses look worse after the first changes partly because the preload, 45 MB a shard, no longer fills a checkpoint and so is saved during the measurement. The kernel's writes rose by 15% with it.
+
+## The changes
+
+| Change | Gain by itself | Cost |
+|---|---|---|
+| **A backlog is sorted by slot and name.** Writes before a key's last put are dropped, and its patches are spliced in a row and hashed once. If that hash fails, they are applied one by one as before. | With the next row, in `BenchmarkSaving`'s shop: the worker went from 457 ns a write to 230, and to 190 with four times the backlog. | The reactor hashes each name. A follower no longer notices a patch that does not fit if the key is then overwritten, which leaves no difference. |
+| **A follower indexes no history and no `ONCE` id** until somebody looks for one. They are copied once, into the blocks that the checkpoint reads. | Saving went from 851 ns to 680 there. | A flag for readers without the lock. A new leader indexes each slot at its first such read, in 3 ms at most. |
+| **A leader caches only its own lanes' history.** | Half of the first use of memory. The cluster's peak fell from 15.8 to 13.5 GB in runs of 24 s. | A traveller's first read of a new order is from its file. |
+| **A leader remembers a key that has left history.** Its list can only say that the key may be there. | Lookups in tables fell from 2,400 a second to 280, at 85 µs each. | 48 bytes of history's cache for each |
+| **Checkpoints every 56 MB of log,** not 28 | Tables for one shard of the shop came to 28 MB in place of 47, and merges come half as often. In the nodes' CPU it did not show. | A restart replays twice as much, and more memory is dirty. |
+| **Background work sleeps less.** A spell is 4 ms, a rest for the disk counts as one, and a rest under 1 ms is carried over. | A quarter of the scheduler's time, and `Breathe` from 0.8 s to 0.3 | A goroutine may wait 4 ms for a processor that such work has. |
+| A scan of a slot that is known to have no members reads no table. The walk for vacant headers rests four times as long. | The walks' row above | Headers of empty partitions stay longer. |
+| A census rests in proportion to the node's shards. Each had taken a hundredth of a core. | The censuses' row | A little garbage is found later. |
+| **Merges read up to 256 KiB at once,** past the page cache | Not shown. Reading was 12% of a merge here either way. On separate machines it had been 24%, in page faults and system calls. | The file is opened for each piece, to spare descriptors. |
+
+The first design kept a follower's orders in the backlog's own buffers until the checkpoint. A reader that came during a checkpoint would then have had to add them to a frozen memtable. Listing them in the memtable and leaving out only the index has most of that gain, and changes nothing for scans, snapshots or the checkpoint.
+
+## Collections
+
+In `orders.json` two thirds of a collection went to looking up pointers. Entries come by user and then by age, so each megabyte of a seller's 100,000 orders was a search of all that seller's pointers. `BenchmarkCollection` has no seller so large. These are µs of CPU for an order that stays, with merges, from one run of the three builds side by side.
+
+| | Half deleted | Each changed twice |
+|---|--:|--:|
+| Before | 8.3 | 15.8 |
+| Batches of 6 MiB that keep orders compressed, and fewer steps before a seek that is needed anyway | 8.7 | 14.7 |
+| And the census notes live entries, and a pack keeps its entries' dictionary | **5.6** | **8.8** |
+
+[Marks had been given up](packs.md#collecting-without-marks) because they grew with the shard. The census reads every pointer anyway, so noting them is free, and it stops at the newest 16 GiB, where the garbage is. They only spare work: what they leave is still looked up, and dead entries' checksums are still verified.
+
+A pack had learnt its dictionary from its first 64 KiB, which are a few users' orders. That often beat the shared one on the sample, so every order was compressed again.
+
+## What gained nothing
+
+| Trial | Result |
+|---|---|
+| A matcher that compares and copies in fixed strides, with one unforeseeable branch for a match (`9c7f0c8b`) | 1.6 to 1.9 µs for a JSON order against 1.6 to 2.1. With every second byte, 1.5 to 1.9, for 1% more bytes. |
+| Merges that write the older format of tables, by rows | 0.18 s against 0.16 |
+| Load a backlog's records twenty writes ahead, and not a window at a time | 5.4 s against 5.2 |
+
+| Rejected, without being built | Why |
+|---|---|
+| Leaders defer other regions' writes too | Travellers read those at once, so it needs a filter of partitions on every read. It would gain about 1.4%. |
+| The owner compresses an order for all copies | The dictionary would be replicated data that holds users' text, which erasing, splits, backups and feeds must all follow. It would gain up to 4% with JSON at full size, and nothing in the shop. |
+| One member builds the files | A follower's checkpoint is now 0.8 µs a write, of which it would keep half. Sending and receiving the bytes costs about the rest. |
+
+## What separates us from the floor
+
+| µs a write, over twelve copies | Now | Floor |
+|---|--:|--:|
+| Applying | 10 | 4 |
+| Checkpoints | 10 | 5 |
+
+I had expected the benchmark's figures in a node. There a leader takes 0.5 µs for a write, and in a node 1.2. A write touches about ten pages of memory that the processor has forgotten, and on this host each seems to cost a walk of two page tables. The time is in stores to fresh blocks and in loads ahead, and in no one function. A quarter of a checkpoint is the kernel's filling of emulated files.
