@@ -699,6 +699,7 @@ This index is generated from the files' titles, by `go test ./test/manual -updat
 - [A node panicked at its start, beside a lost checkpoint](bugs/storage/blank-log-without-a-checkpoint.md)
 - [A copy's chunks had no room reserved](bugs/storage/copied-chunks-had-no-reserve.md)
 - [Damage cut short the data that was set aside](bugs/storage/damage-cut-short-what-was-set-aside.md)
+- [A damaged cell froze for a region that had no copy to give](bugs/storage/damaged-cell-froze-for-nothing.md)
 - [A damaged leader with two stale members waited for a person](bugs/storage/damaged-leader-of-stale-members.md)
 - [Followers asked for a damaged part of a load for ever](bugs/storage/damaged-part-of-a-load.md)
 - [A deleted hash passed for damage](bugs/storage/deleted-hash-passes-for-damage.md)

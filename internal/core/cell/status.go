@@ -119,13 +119,16 @@ func (c *Cell) waiting(lanes []LaneStatus) string {
 	if waiting := c.receiver.Waiting(c.env.Now()); waiting != "" {
 		return waiting
 	}
+	l := c.leader
+	if c.unsound() && l != nil && l.orders.Awaited() != "" {
+		return l.orders.Awaited() // no copy may come before that
+	}
 	if c.unsound() {
 		return "a sound copy in place of its damaged data"
 	}
 	if waiting := c.group.Waiting(); waiting != "" {
 		return waiting
 	}
-	l := c.leader
 	if l != nil && l.load.LacksRoom(c.env.Now()) {
 		return "room on the region's disks"
 	}

@@ -101,11 +101,13 @@ func (l *RegionCopy) Begin() {
 }
 
 // Mend freezes a cell that has no sound member, if some region could send a copy.
+// One that is behind the cell cannot, and may be unable to catch up while the cell is frozen.
 func (l *RegionCopy) Mend(now time.Duration) {
 	if l.unapplied > 0 {
 		return
 	}
-	if l.attempt = (attempt{shunned: l.shunned}); len(l.sources(now)) > 0 {
+	l.attempt = attempt{shunned: l.shunned}
+	if l.needs, _ = l.needed(); len(l.sources(now)) > 0 {
 		l.receiver.logger.Warn("no member has sound data, so loading another region's")
 		l.propose(&Freeze{})
 	}
@@ -237,11 +239,18 @@ func (l *RegionCopy) abandon() {
 	}
 }
 
+// needed returns what a copy must have applied, and whether the logs cannot do instead.
+func (l *RegionCopy) needed() (needs lane.Vector, gone bool) {
+	tear := l.lanes().Tear
+	needs, gone = l.replicator.Needs()
+	needs.Merge(&tear.Floor)
+	return needs, gone || tear.Torn
+}
+
 // choose decides how a frozen cell goes on.
 func (l *RegionCopy) choose(now time.Duration) {
-	r, tear, aside := l.receiver, l.lanes().Tear, l.leader.StaysAside(now)
-	needs, gone := l.replicator.Needs()
-	needs.Merge(&tear.Floor)
+	r, aside := l.receiver, l.leader.StaysAside(now)
+	needs, gone := l.needed()
 	// The source checks these needs in any case: this leader may have applied more than
 	// the one that began. It comes before a thaw, as a new leader has yet to hear what is gone.
 	if l.needs = needs; r.loaded.Offset > 0 {
@@ -259,7 +268,6 @@ func (l *RegionCopy) choose(now time.Duration) {
 		}
 		return
 	}
-	gone = gone || tear.Torn
 	if !gone && !aside && !r.replica.Unsound() {
 		// This may be the only cell that can catch up in every lane.
 		r.logger.Info("the logs will do after all, so not loading a copy of the data")

@@ -1,0 +1,13 @@
+# A damaged cell froze for a region that had no copy to give
+
+**Found by** seed 3013034 of `TestSeeds`, one of about 13,000. Seed 12 of `TestStreamsUnderFaults` logged the same loop at 8a4c2e5c.
+
+**How it shows.** All three members of a cell are damaged, and the regions that are up have applied less than it has. The cell logs `no member has sound data` and `no region has offered sound data` every 2 s, and is frozen for all but 10 ms of that. So it serves none of its sound keys, and gives the others no entries with which to catch up.
+
+**Cause.** The cell freezes only if some region could send a copy. That test asked with empty needs, which any live region meets. Once frozen, it asked with its real needs.
+
+**Fix.** Both ask with the same needs.
+
+**A wrong guess** was that this alone would mend the seed. There the other region waited for an operator's `vouch`, and the damaged leader's status named its damage in place of that order. No copy could come before the order, so the status now names the order first. The damage is still in a field of its own.
+
+**Test.** `TestADamagedCellDoesNotFreezeForARegionThatIsBehindIt` fails without either change.
