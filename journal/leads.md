@@ -4,6 +4,7 @@ Models left these while testing or fixing. None has a script yet. "Seen" means t
 
 ## The core and folders
 
+- Seen in one seed: if every region restarts while all members of two cells are damaged, [the shard may wait for `vouch`](bugs/storage/damaged-cell-froze-for-nothing.md).
 - Seen once: with the disk of its note frozen, a node outlasted SIGTERM by 20 s.
 - A node that returns to its first machine, and is killed within 250 ms of learning so, may take itself for a clone.
 - The rebuild of a damaged leader from another region has no model, and waits while a third region is down.

@@ -11,3 +11,5 @@
 **A wrong guess** was that this alone would mend the seed. There the other region waited for an operator's `vouch`, and the damaged leader's status named its damage in place of that order. No copy could come before the order, so the status now names the order first. The damage is still in a field of its own.
 
 **Test.** `TestADamagedCellDoesNotFreezeForARegionThatIsBehindIt` fails without either change.
+
+**What is left.** With both changes, that seed 12 no longer loops, but still waits. Four of its five regions have restarted, and so heed each other only once the fifth has recovered. That one is damaged, and needs a copy with an entry that only another damaged region has applied. The sound regions' statuses name `vouch`, which the seed's operator does not give. No write is lost. No script reaches this, so it is among [the leads](../../leads.md#the-core-and-folders).
