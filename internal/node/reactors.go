@@ -77,6 +77,10 @@ func (n *node) balance(now time.Duration) {
 	r := &n.reactors
 	loads := n.measureLoads(now)
 	n.coalesce(loads[1 : 1+n.config.Cluster.MaxShards()])
+	for shard := range topology.Shard(n.config.Cluster.MaxShards()) {
+		// Leaders share most frames. Followers are best beside the peers and the log, which are all that they wait for.
+		r.balancer.Link(1+int(shard), loads[1+shard] > 0 && n.host.Leads(shard))
+	}
 	if due := r.balancer.Update(loads) || shuffled && rand.N(10) == 0; !due {
 		return
 	}

@@ -87,3 +87,18 @@ Eight cores carry at most 2.8 times what two do, where the aim was 3.4. The smal
 - The first reactor reads and decodes all peers' frames, and answers other nodes' reads.
 - At 2,200,000, twelve nodes took 18.3 cores beside the generator, and refused 1.9% of writes.
 - `burst.json` at 600,000 for 20 s had write p99s of 92 and 91 ms. No commit took over 60 ms, so [the stalls](next-segment.md) did not show, and their cause is still unknown. Syncs do not overlap, so one that stalls counts once, and may hide behind a good p99.
+
+## Leaders stay together
+
+Once the shards were too much for one reactor, they were cut by number. Each part then had leaders and followers, sent all four frames of a round, and woke for every step of a commit. On machines of six cores a node sent 3,900 frames a second.
+
+Now the leaders go to the other end of the line, beyond the clients, and stay together while they fit one reactor. The followers stay with the peers and the log, so an append is read, logged, synced and answered on one thread.
+
+Six nodes in two regions, with twelve shards and 330,000 writes a second, on a crowded host:
+
+| | Frames a second | Syncs | Cores | Write; read p99, ms |
+|---|--:|--:|--:|---|
+| Cut by number, two runs | 14,700; 14,000 | 1,930; 1,990 | 10.0; 9.9 | 87, 93; 6.5, 6.4 |
+| **Leaders together,** one run between those | 7,400 | 1,630 | 8.3 | 86; 5.1 |
+
+The other way was to merge the parts' frames. One part would then wait for another's turn to end, so it was not built.

@@ -5,6 +5,7 @@
 // no such cut is good enough do single jobs go wherever there is room.
 //
 // The jobs at the head of the line cost more apart than together. The first worker keeps them all if it can.
+// If not, those of them that are linked go to the other end of the line, where the last worker keeps them if it can.
 package apportion
 
 import "slices"
@@ -26,6 +27,7 @@ const (
 type Balancer struct {
 	head, most    int
 	loads         []float64 // smoothed
+	linked        []bool    // by job of the head
 	owners        []int
 	trial         []int
 	means         []float64 // since the last change or review
@@ -37,9 +39,12 @@ type Balancer struct {
 func New(jobs, head, workers int) *Balancer {
 	return &Balancer{
 		head: head, most: workers, loads: make([]float64, jobs), owners: make([]int, jobs), trial: make([]int, jobs), means: make([]float64, jobs),
-		sums: make([]float64, workers), largest: make([]float64, workers),
+		linked: make([]bool, head), sums: make([]float64, workers), largest: make([]float64, workers),
 	}
 }
+
+// Link says whether a job of the head, other than the first, is one of those that cost most apart.
+func (b *Balancer) Link(job int, linked bool) { b.linked[job] = linked }
 
 // Owners returns each job's worker. It holds until the next Update.
 func (b *Balancer) Owners() []int { return b.owners }
@@ -79,7 +84,7 @@ func (b *Balancer) relieve() bool {
 }
 
 func (b *Balancer) merge() bool {
-	needed, parted := b.fill(b.means, calm), count(b.owners[:b.kept(b.means)]) > 1
+	needed, parted := b.fill(b.means, calm), count(b.owners[:b.kept(b.means)]) > 1 || b.linksParted()
 	if needed > b.Workers() || needed == b.Workers() && !parted {
 		return false
 	}
@@ -98,6 +103,31 @@ func (b *Balancer) kept(loads []float64) int {
 	}
 	return b.head
 }
+
+// block returns the load of the linked jobs, or zero if they are not to stay together at the end of the line.
+func (b *Balancer) block(loads []float64) (sum float64) {
+	for job, linked := range b.linked {
+		if linked {
+			sum += loads[job]
+		}
+	}
+	if sum > aim+gain || b.kept(loads) == b.head {
+		return 0
+	}
+	return sum
+}
+
+func (b *Balancer) linksParted() bool {
+	first := slices.Index(b.linked, true)
+	for job, linked := range b.linked {
+		if linked && b.owners[job] != b.owners[first] {
+			return b.block(b.means) > 0
+		}
+	}
+	return false
+}
+
+func (b *Balancer) isLinked(job int) bool { return job < b.head && b.linked[job] }
 
 func (b *Balancer) peak(owners []int) float64 {
 	_, load := b.weigh(owners)
@@ -123,9 +153,9 @@ func (b *Balancer) weigh(owners []int) (busiest int, load float64) {
 func (b *Balancer) level() bool {
 	busiest, load := b.weigh(b.trial)
 	idlest := slices.Index(b.sums, slices.Min(b.sums[:min(count(b.trial)+1, b.most)]))
-	chosen, relief := 0, 0.0
+	chosen, relief, block := 0, 0.0, b.block(b.loads)
 	for job := b.kept(b.loads); job < len(b.trial); job++ {
-		if r := min(b.loads[job], load-b.sums[idlest]-b.loads[job]); b.trial[job] == busiest && r > relief {
+		if r := min(b.loads[job], load-b.sums[idlest]-b.loads[job]); b.trial[job] == busiest && r > relief && (block == 0 || !b.isLinked(job)) {
 			chosen, relief = job, r
 		}
 	}
@@ -155,12 +185,26 @@ func (b *Balancer) divide(loads []float64, workers int) {
 func (b *Balancer) fill(loads []float64, capacity float64) (workers int) {
 	var worker int
 	var sum, largest float64
-	kept := b.kept(loads)
-	for job, load := range loads {
-		if sum, largest = sum+load, max(largest, load); job >= kept && sum > max(capacity, largest+trifle) {
+	take := func(load float64, mayCut bool) {
+		if sum, largest = sum+load, max(largest, load); mayCut && sum > max(capacity, largest+trifle) {
 			worker, sum, largest = worker+1, load, load
 		}
-		b.trial[job] = worker
+	}
+	kept, block := b.kept(loads), b.block(loads)
+	for job, load := range loads {
+		if job < kept || !b.isLinked(job) {
+			take(load, job >= kept)
+			b.trial[job] = worker
+		}
+	}
+	take(block, block > 0)
+	for job := kept; job < b.head; job++ {
+		if b.linked[job] {
+			if block == 0 {
+				take(loads[job], true)
+			}
+			b.trial[job] = worker
+		}
 	}
 	return count(b.trial)
 }

@@ -74,6 +74,9 @@ func TestAnySteadyLoadSettlesOnTheWorkersThatThereAre(t *testing.T) {
 			total += loads[job]
 		}
 		b := New(len(loads), 1+random.IntN(len(loads)), most)
+		for job := 1; job < b.head; job++ {
+			b.Link(job, random.IntN(3) == 0)
+		}
 		steady(b, loads, 3*calmUpdates)
 		if changes := steady(b, loads, 2*calmUpdates); changes > 0 || b.Workers() > most || b.owners[0] != 0 {
 			t.Fatalf("with %d workers for %.2f there were %d more changes, to %v", most, loads, changes, b.owners)
@@ -93,6 +96,22 @@ func TestTheHeadIsPartedOnlyWhileItIsTooMuchForOneWorker(t *testing.T) {
 		steady(b, node(step.total), 3*calmUpdates)
 		if head := b.Owners()[:nodeHead]; b.Workers() != 2 || count(head) > 1 != step.parted {
 			t.Errorf("at a load of %v, there are %d workers, and the head's are %v", step.total, b.Workers(), head)
+		}
+	}
+}
+
+func TestLinkedJobsLeaveTheHeadTogether(t *testing.T) {
+	b, loads := New(len(node(0)), nodeHead, 8), node(1.6)
+	for _, leaders := range [][2]int{{1, 4}, {2, 4}} {
+		for job := range nodeHead {
+			b.Link(job, slices.Contains(leaders[:], job))
+		}
+		loads[1], loads[leaders[0]] = loads[leaders[0]], loads[1]
+		steady(b, loads, 3*calmUpdates)
+		for job, worker := range b.Owners()[:nodeHead] {
+			if want := b.Workers() - 1; b.linked[job] && worker != want || !b.linked[job] && worker != 0 {
+				t.Fatalf("with jobs %v linked, the head's workers are %v, of %d", leaders, b.Owners()[:nodeHead], b.Workers())
+			}
 		}
 	}
 }

@@ -158,6 +158,9 @@ func (h *Host) Move(id topology.Shard, part int) {
 	s.stir() // which puts it on the other lists
 }
 
+// Leads reports whether the node led a shard's cell, as of its last run. Any goroutine may call it.
+func (h *Host) Leads(id topology.Shard) bool { return h.shards[id].lastReport().leads }
+
 // Spent returns the time that a shard's runs have taken. Any goroutine may call it.
 func (h *Host) Spent(id topology.Shard) time.Duration {
 	return time.Duration(h.shards[id].spent.Load())
