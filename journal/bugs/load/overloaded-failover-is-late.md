@@ -18,4 +18,6 @@
 
 None ends it, and each would make [needless elections](flood-moves-leads.md) more common. It takes fewer steps, or shorter turns.
 
+Traced again later, with 12 of 100 seeds over 1 s. The wait is a sum of about eighteen turns, and only one step was needless: a follower with the shorter log was refused its pre-vote, and the other then sat out its own patience, 125 ms more. That one now campaigns at once, which cures such seeds and leaves the count at 12. Counting the patience from the leader's last heartbeat left 9, and no patience 4. What would end it is a member's ticket in its vote, and the tenure's opening in the leader's first entry: two commits less. Neither was tried.
+
 **Test.** `TestOverloadedFollowersReplaceADeadLeaderWithinASecondInEverySeed`, which is expected to fail. `TestOverloadedFollowersStillReplaceADeadLeader` keeps its three seeds and their dates.
