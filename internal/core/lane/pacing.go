@@ -21,7 +21,8 @@ type allowance struct {
 	far        bool // it was farEntries behind
 }
 
-// paced returns how much of its share of a link a lane may fetch now, which may be nothing.
+// paced returns how much of its share of a link a lane may fetch now, which may be nothing. That is over a
+// batch only by the second rule, as the source answers within one turn, and its own callers wait for that.
 func (e *Replicator) paced(t *track, from *peer, shareBytes int, now time.Duration) int {
 	a, end := &t.intake.allowance, e.HeardOf()[t.id]
 	if now-a.countedAt > maxTransit {
@@ -31,7 +32,7 @@ func (e *Replicator) paced(t *track, from *peer, shareBytes int, now time.Durati
 	a.end, a.countedAt = end, now
 	allowed := min(a.bytes, shareBytes)
 	a.bytes = min(a.bytes-allowed, shareBytes)
-	return allowed + e.env.Link(from.region).Pace.Take(shareBytes-allowed, now)
+	return allowed + e.env.Link(from.region).Pace.Take(max(min(shareBytes, e.batchBytes)-allowed, 0), now)
 }
 
 // An asking is when a lane's last fetch was sent, and where the lane then ended in any region.
