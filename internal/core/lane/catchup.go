@@ -44,7 +44,7 @@ func (e *Replicator) pull(t *track, now time.Duration) {
 		return
 	}
 	in.goneAt = 0
-	timeout, pressed := from.rtt+fetchTimeout, t.pressed(now)
+	timeout, pressed := from.rtt+fetchTimeout, e.pressed(t, now)
 	if !pressed {
 		timeout = (3*from.rtt + fetchTimeout) << in.overdue // the window lets a queue build up
 	}
@@ -103,8 +103,18 @@ func (e *Replicator) finalAnywhere(t *track) Position {
 
 // pressed reports whether callers are waiting for what the cell lacks of a lane. That is
 // little, and does not queue with the lanes that have far to go.
-func (t *track) pressed(now time.Duration) bool {
-	return t.takeover != nil || t.fresh.asOf != 0 && now-t.fresh.asOf < 2*timing.Staleness
+func (e *Replicator) pressed(t *track, now time.Duration) bool {
+	since := t.fresh.asOf
+	if since == 0 && e.keptItsLane() {
+		since = e.started
+	}
+	return t.takeover != nil || since != 0 && now-since < 2*timing.Staleness
+}
+
+// keptItsLane reports that the cell has been without a leader too briefly to be replaced, and so has missed little.
+func (e *Replicator) keptItsLane() bool {
+	own := e.lanes[e.self].tenure
+	return own != nil && !slices.ContainsFunc(e.peers, func(p *peer) bool { return p.beacon.Lanes[e.self].Promised > own.epoch })
 }
 
 // fetched ends a fetch with its answer.
@@ -175,7 +185,7 @@ func (e *Replicator) pickSource(t *track, prev Position, now time.Duration) (*pe
 			best = p
 		}
 	}
-	if best != nil && best.beacon.Lanes[e.self].Owning && !t.pressed(now) {
+	if best != nil && best.beacon.Lanes[e.self].Owning && !e.pressed(t, now) {
 		best = e.spareStandIn(t, best, prev, now)
 	}
 	a := in.adopt
