@@ -76,3 +76,7 @@ To judge changes without those machines, one region's recorded steal, idle time,
 Two leads that escaped to one neighbour had made it pass a lead of its own along the ring, which then had to come back too. That rule is for a node that is away. It now ignores a lead whose planned node is up, and only starved, noisy or resting.
 
 I had expected the earlier work to leave a third of the handovers, as in its own model. Real spells are longer than that model's, and most of what is left is one flight and one return for each.
+
+## A rest that was forgiven for leading badly
+
+`TestLeadThatSlowsWhoeverHasItSeldomMoves` failed in one seed of six, with 27 or 28 handovers in five minutes. A member's rest doubles each time, and began again from 3 s once it had led for 12 s. But while the two others rested, a slow leader led that long for want of a successor, and was then handed the lead straight back. Only the time for which it led well now counts. Twelve seeds have 19 to 21 handovers.

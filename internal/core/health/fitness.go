@@ -16,7 +16,7 @@ const (
 	// every call. A node that is stopped for a third of every 100 ms has that on average.
 	clearStarvation = 5 * time.Millisecond
 	// A rest doubles each time, up to longestRest, for a node may be ill only while it leads.
-	// It starts from timing.Steady again once the member has led for ProvingTime.
+	// It starts from timing.Steady again once the member has led well for ProvingTime.
 	longestRest = 5 * time.Minute
 	// longRest spaces the tries of a lead that did not fit. It comes back sooner if its holder runs short.
 	longRest = 8 * timing.Steady
@@ -82,6 +82,20 @@ func (f Fitness) Suspect() bool { return f.IdleDelay > clearDelay || f.Starvatio
 // AsQuickAs reports whether a member would serve about as quickly as its leader.
 func (f Fitness) AsQuickAs(leader Fitness) bool {
 	return f.Delay <= leader.Delay+clearDelay/4 && f.Starvation <= leader.Starvation+clearStarvation/2
+}
+
+// A Record finds the longest time for which a leader has been well. One that is ill may lead for long, as the others rest.
+type Record struct {
+	wellSince time.Duration // or zero
+	Longest   time.Duration
+}
+
+// Note takes the leader's present fitness.
+func (r *Record) Note(f Fitness, now time.Duration) {
+	if r.wellSince == 0 || f.SlowerThan(Fitness{}) || f.StarvedBeside(Fitness{}) {
+		r.wellSince = now
+	}
+	r.Longest = max(r.Longest, now-r.wellSince)
 }
 
 // A Rest keeps a member that gave the lead up from being preferred.

@@ -211,3 +211,17 @@ func TestOnlyALastingStrainSaturates(t *testing.T) {
 		}
 	}
 }
+
+func TestALeaderProvesNothingWhileItIsIll(t *testing.T) {
+	var r Record
+	for now := time.Second; now <= time.Minute; now += time.Second {
+		if now <= 4*time.Second {
+			r.Note(Fitness{}, now)
+		} else {
+			r.Note(Fitness{IdleDelay: 2 * clearDelay}, now)
+		}
+	}
+	if r.Longest != 3*time.Second {
+		t.Errorf("it counts as having led well for %v", r.Longest)
+	}
+}
