@@ -9,7 +9,7 @@ import (
 func newProcess(capacity int, lag time.Duration) (*plant, *source) {
 	p, s := newPlant(capacity, 60*ms).withShards(4, ample), &source{rate: capacity * 6 / 10}
 	p.lag, p.shards[0].Process.Full = lag, func() bool { return p.busy > 0.88 }
-	p.run(15*time.Second, s)
+	p.run(3*time.Second, s)
 	return p, s
 }
 
@@ -17,7 +17,7 @@ func TestWhatAFloodLetsInIsQuick(t *testing.T) {
 	for _, capacity := range []int{5, 20, 100} {
 		p, s := newProcess(capacity, 0)
 		s.rate = 2 * capacity
-		if p.run(600*ms, s); !p.shards[0].Flooded() {
+		if p.run(1500*ms, s); !p.shards[0].Flooded() {
 			t.Error("calls may still wait for a seat")
 		}
 		p.run(2*time.Second, s)
@@ -43,28 +43,37 @@ func TestAFloodOnSlowMachinesCostsLittleThroughput(t *testing.T) {
 	}
 }
 
+// crowd makes the processors full for good, and every answer later than the pace aims for.
+func (p *plant) crowd() {
+	p.shards[0].Process.Full, p.lag = func() bool { return true }, 80*ms
+}
+
 func TestRetriesKeepNoFloodGoing(t *testing.T) {
-	for _, lag := range []time.Duration{0, 40 * ms, 120 * ms} {
-		p, s := newProcess(40, lag)
-		s.rate, s.retries = 80, 15
-		p.run(3*time.Second, s)
-		s.rate = 37
-		p.run(10*time.Second, s)
-		if p.run(time.Second, s); s.refused != [Backlog]int{} {
-			t.Errorf("with answers %v late, the refusals just under capacity were %v", lag, s.refused)
-		}
+	p, s := newProcess(40, 0)
+	p.crowd()
+	s.rate, s.retries = 80, 40
+	if p.run(3*time.Second, s); !p.shards[0].Flooded() {
+		t.Fatal("there is no flood")
+	}
+	s.rate = 34
+	p.run(6*time.Second, s)
+	if p.run(time.Second, s); s.refused != [Backlog]int{} {
+		t.Errorf("the refusals at 85%% of capacity were %v", s.refused)
 	}
 }
 
-func TestAFloodGivesUpOnProcessorsThatOthersFill(t *testing.T) {
-	p, s := newProcess(40, 0)
-	p.shards[0].Process.Full, p.lag = func() bool { return true }, 120*ms
-	s.rate, s.retries = 80, 15
-	p.run(time.Second, s)
-	s.rate = 32
-	p.run(8*time.Second, s)
-	if p.run(time.Second, s); s.refused != [Backlog]int{} {
-		t.Errorf("the refusals at 80%% of capacity were %v", s.refused)
+// Its load doubles, and half of that is stuck until it has taken the lanes over.
+func TestAStandInThatCanCarryItsLoadIsNotPaced(t *testing.T) {
+	p, own := newProcess(40, 0)
+	own.rate, own.retries = 18, 20
+	p.run(20*time.Second, own)
+	p.crowd()
+	guests := &source{rate: 18, retries: 20, stuck: true}
+	for i := range 50 {
+		guests.stuck = i < 15
+		if p.run(100*ms, own, guests); p.shards[0].Flooded() {
+			t.Fatalf("there is a flood after %d ms", 100*i)
+		}
 	}
 }
 

@@ -46,7 +46,7 @@ func (p *ProcessWindow) enter(a Applicant, seat *Seat, now time.Duration) (full 
 	}
 	seat.enteredProcess = p.all.now
 	if p.take(*seat); !seat.bulk {
-		p.flood.noteEntry(a)
+		p.flood.noteOffer(a, false)
 	}
 	p.underWay += int(seat.width)
 	return None
@@ -70,7 +70,7 @@ func (p *ProcessWindow) refuse(a Applicant, now time.Duration) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.judgeFlood(now)
-	p.flood.open.noteOffer(a)
+	p.flood.noteOffer(a, true)
 }
 
 func (p *ProcessWindow) judgeFlood(now time.Duration) {

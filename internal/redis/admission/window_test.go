@@ -44,7 +44,9 @@ type source struct {
 	// of an instant one skip the queue.
 	oneUser, stuck, instant bool
 	// retries is how many of its refused calls it may offer again in each millisecond. It keeps those of half a second.
-	retries, toRetry int
+	retries int
+	toRetry []uint64 // their fingerprints
+	due     int      // of those, in this millisecond
 	// window, unless zero, is the most calls that it has under way.
 	window, underWay int
 
@@ -65,9 +67,10 @@ func (p *plant) run(d time.Duration, sources ...*source) {
 	for end := p.now + d; p.now < end; p.now += ms {
 		var offers []*source
 		for _, s := range sources {
-			again := min(s.retries, s.toRetry)
-			n := s.rate + again
-			if s.toRetry = min(s.toRetry-again, 500*s.retries); s.window > 0 {
+			s.toRetry = s.toRetry[max(len(s.toRetry)-500*s.retries, 0):]
+			s.due = min(s.retries, len(s.toRetry))
+			n := s.rate + s.due
+			if s.window > 0 {
 				n = min(n, s.window-s.underWay)
 			}
 			offers = append(offers, slices.Repeat([]*source{s}, n)...)
@@ -92,12 +95,17 @@ func (p *plant) offer(s *source) {
 	if s.offered++; !s.oneUser {
 		a.Slot = 1 + topology.Slot(p.random.Uint64()%(topology.Slots-1)) // any but that one user's
 	}
+	if s.due > 0 {
+		a.Fingerprint, s.toRetry, s.due = s.toRetry[0], s.toRetry[1:], s.due-1
+	} else if a.Slot%sampledSlots == 0 {
+		a.Fingerprint = p.random.Uint64()
+	}
 	window := &p.shards[int(a.Slot)%len(p.shards)]
 	seat, full := window.Enter(a, p.now)
 	switch j := (job{seat, p.now, s, window}); {
 	case full != None:
 		s.refused[full]++
-		s.toRetry++
+		s.toRetry = append(s.toRetry, a.Fingerprint)
 		window.Refuse(a, p.now)
 	case s.stuck:
 		p.ending[p.now+1700*ms] = append(p.ending[p.now+1700*ms], j)

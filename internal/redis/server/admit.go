@@ -56,10 +56,15 @@ func (w *waiter) Wake() {
 	w.task.Wake()
 }
 
+func (c *conn) applicant(k *call.Call) admission.Applicant {
+	return admission.Applicant{Slot: k.Slot, Lag: c.input.Lag(), Fingerprint: admission.Fingerprint(k.Slot, k.Program.Commands)}
+}
+
 // enter finds a call of some size a seat in its window, or else says what kept it out. A connection
 // that is shedding load waits for one only briefly, or to finish a request that has begun.
 func (c *conn) enter(window *admission.Window, k *call.Call, bytes int, begun bool) (seat admission.Seat, full admission.Limit) {
-	b, applicant := &c.input, admission.Applicant{Slot: k.Slot, Bytes: bytes, Lag: c.input.Lag(), Bulk: c.yieldsSeats()}
+	b, applicant := &c.input, c.applicant(k)
+	applicant.Bytes, applicant.Bulk = bytes, c.yieldsSeats()
 	b.Flooded = window.Flooded()
 	atOnce := b.Flooded && !applicant.Bulk && !c.has(library.Waits)
 	if full = admission.Backlog; c.resend() {
@@ -99,7 +104,7 @@ func (c *conn) enter(window *admission.Window, k *call.Call, bytes int, begun bo
 func (c *conn) refuseStale(s shape) {
 	k := &c.work.call
 	window := c.server.windowFor(k, k.Program.Size())
-	window.Refuse(admission.Applicant{Slot: k.Slot, Lag: c.input.Lag()}, c.now)
+	window.Refuse(c.applicant(k), c.now)
 	c.input.Flooded = window.Flooded()
 	c.refuse(s, admission.Backlog.Cause())
 }
