@@ -18,7 +18,7 @@ The last three come from reading the code beside each round's counts, and were n
 | Aim at a delay whenever it is exceeded | Rented machines add 25 ms at the peak and 65 in the burst with nothing refused. They would refuse for good. Not built. |
 | Climb toward the best ratio of rate to delay | Twelve nodes that share cores each have a twelfth of the effect, so all would climb to saturation. Not built. |
 | Shorten a window | An answer frees the seats that it has overtaken, so a window bounds only the quickest calls' delay. It counts in ticks of 10 ms, too. This was the design before. |
-| **A rate, lowered only while a queue stands on full processors** | Idle processors raise it again whatever the delay, so neither slow machines nor retries can hold it down. |
+| **A rate, lowered only while a queue stands on full processors** | Idle processors raise it again whatever the delay, so slow machines cannot hold it down. |
 
 It took four runs to get the rate right.
 
@@ -31,6 +31,18 @@ It took four runs to get the rate right.
 
 I also suspected that clients' retries kept the old design flooded for ever. The model did not bear that out.
 
+## The version that refused a stand-in's writes
+
+"Pace writes that keep the processors full, and let readers go first" (67a8ab9f) began a flood after 300 ms of a queue, if calls came faster than usual. That is also what a stand-in sees. With one core for each region and 225,000 operations a second, us-west was killed for 10 s. In one run of two the stand-in was paced, and refused 128,000 writes over 35 s. A run without the pace refused none.
+
+Its core stayed full at any pace, as three nodes shared it. And once some writes were refused, their retries doubled what was offered, so the pace was always met. Three things changed:
+
+- **Retries are told from new calls,** by a hash of the words of one slot's calls in 32. A count alone cannot tell twice the load from the retries of a tenth too much. A probe with the long queue could, but needs about 5 s to drain them, in which everything is slow again.
+- The new calls must exceed by a fifth the best second of answers, after a whole second of the long queue. The flood ends as soon as they are within that rate. So a load that can be carried slowly still is.
+- The floor is 65% of that best second, where it had been 80% of the rate before the outage.
+
+The price is a later onset, of about 1.3 s.
+
 ## Results
 
 `shop-flood.json` at 400,000 for 18 s, on twenty cores that other programs kept full at a lower priority. That host passed about 0.65 of this rate. Each row is one run, under one generator with eight workers. With its usual five, the generator was itself up to 300 ms late.
@@ -38,13 +50,16 @@ I also suspected that clients' retries kept the old design flooded for ever. The
 | | Writes served, of the rate | Admitted reads; writes, p99 ms | Without the first 2 s |
 |---|--:|--:|--:|
 | Before | 1.23 | 188; 1,230 | 193; 1,225 |
-| The pace, and a line for connections that only read | 1.07 | 91; 974 | 18; 130 |
+| A line for connections that only read, and nothing for floods, on a quieter occasion | 1.63 | 903; 1,235 | 911; 1,245 |
+| That line, and the pace as it first landed | 1.07 | 91; 974 | 18; 130 |
+| The pace as it is now, at 470,000 | 0.96 | 134; 1,167 | 65; 1,117 |
 
-All reads were served in both. So quick answers cost 13% of the writes.
+The last row's writes a second were 6% more than the third's. Its onset reached into the third second, and later seconds had read p99s of 15 to 86 ms, with the generator 39 ms late at p99. The second row served only 93% of the reads, and the others all. So the line does little by itself once processors are full, and quick answers cost 15 to 35% of the writes that could be carried.
 
 ## What is left
 
-- **The onset.** A flood is recognized after 400 to 700 ms. The windows have let in about a second's writes by then, as they must to ride out a stall. In a flood of under two minutes, those are over 1% of all.
+- **The onset.** A flood is recognized after about 1.3 s, and its queue takes another to drain. Those writes wait a second, and in a flood of under four minutes they are over 1% of all. A quicker onset would take a stand-in's first seconds for one.
+- A load of up to a fifth over what can be carried keeps the long queue, and its reads are slow.
 - A flood of disks or links, beside idle processors, keeps the queue of 300 ms.
 - A pool whose connections both read and write gains nothing from the line.
 - Reads alone that exceed the processors still queue for a second, as a refusal costs as much as a read.

@@ -128,4 +128,4 @@ One run of `shop.json` at 200,000 on twenty shared cores, with eu-north dead for
 
 It was the sources. In a later run, every pass of over 6 ms and every fetch was logged. As the pace rose, fetches grew to 4 MiB, and each took its source's reactor up to 10 ms to decode and send. The slow reads were in that region and that second. Beyond the three entries for every two, a fetch is now 1 MiB at most.
 
-Copying a shard where that is less work than its missed entries has not been built.
+Copying a shard where that is less work than its missed entries has not been built, as it seldom is. A node misses at most `kept_log`, 2 GiB by default, and is sent copies beyond that. A Larkspur node has 240 GB. In the run above, 13 s away were 230 MB of entries, and the data was more. So a copy wins only for a cluster with little data and a far larger `kept_log`. It would also freeze the cell, and need room for the data twice.

@@ -14,7 +14,7 @@ func newProcess(capacity int, lag time.Duration) (*plant, *source) {
 }
 
 func TestWhatAFloodLetsInIsQuick(t *testing.T) {
-	for _, capacity := range []int{5, 20, 100} {
+	for _, capacity := range []int{5, 20, 200} {
 		p, s := newProcess(capacity, 0)
 		s.rate = 2 * capacity
 		if p.run(1500*ms, s); !p.shards[0].Flooded() {
@@ -22,8 +22,8 @@ func TestWhatAFloodLetsInIsQuick(t *testing.T) {
 		}
 		p.run(2*time.Second, s)
 		p.run(10*time.Second, s)
-		s.expect(t, 9500*capacity, 100*ms)
-		s.rate = capacity * 8 / 10
+		s.expect(t, 9900*capacity, 100*ms)
+		s.rate = capacity * 95 / 100
 		p.run(time.Second, s)
 		p.run(time.Second, s)
 		if s.expect(t, s.offered, p.trip); p.shards[0].Flooded() {
@@ -34,12 +34,16 @@ func TestWhatAFloodLetsInIsQuick(t *testing.T) {
 
 // Machines that add more than floodDelay to every answer must not be left idle, in a flood or after it.
 func TestAFloodOnSlowMachinesCostsLittleThroughput(t *testing.T) {
-	for _, c := range []struct{ rate, least int }{{21, 19}, {25, 19}, {60, 19}} {
+	for _, c := range []struct{ rate, least int }{{21, 20}, {25, 19}, {60, 19}} {
 		p, s := newProcess(20, 120*ms)
 		s.rate = c.rate
 		p.run(4*time.Second, s)
 		p.run(30*time.Second, s)
 		s.expect(t, 29_500*c.least, time.Second)
+		s.rate = 19
+		p.run(2*time.Second, s)
+		p.run(time.Second, s)
+		s.expect(t, s.offered, time.Second)
 	}
 }
 
