@@ -126,6 +126,6 @@ A node that has under 500 calls a second, on a machine that is under 80% taken, 
 
 One run of `shop.json` at 200,000 on twenty shared cores, with eu-north dead for 10 s, refused nothing. It was writable after 1.53 s. The read p99 was 5 to 8 ms in each second of the callers' return, but 16 to 61 in the five seconds of catching up, against an aim of 20. Whether that is the sources' work of reading their logs back, or the quicker pace on a shared host, was not traced.
 
-It was the sources. In a later run, every pass of over 6 ms and every fetch was logged. As the pace rose, fetches grew to 4 MiB, and each took its source's reactor up to 10 ms to decode and send. The slow reads were in that region and that second. Beyond the three entries for every two, a fetch is now 1 MiB at most.
+It was the sources. In a later run, every pass of over 6 ms and every fetch was logged. As the pace rose, fetches grew to 4 MiB, and each took its source's reactor up to 10 ms to decode and send. The slow reads were in that region and that second. A fetch is now 1 MiB at most, unless its lane needs more to outrun its writes.
 
 Copying a shard where that is less work than its missed entries has not been built, as it seldom is. A node misses at most `kept_log`, 2 GiB by default, and is sent copies beyond that. A Larkspur node has 240 GB. In the run above, 13 s away were 230 MB of entries, and the data was more. So a copy wins only for a cluster with little data and a far larger `kept_log`. It would also freeze the cell, and need room for the data twice.

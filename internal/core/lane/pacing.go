@@ -22,7 +22,7 @@ type allowance struct {
 }
 
 // paced returns how much of its share of a link a lane may fetch now, which may be nothing. That is over a
-// batch only by the second rule, as the source answers within one turn, and its own callers wait for that.
+// batch only to outrun its writes, as the source answers within one turn, and its own callers wait for that.
 func (e *Replicator) paced(t *track, from *peer, shareBytes int, now time.Duration) int {
 	a, end := &t.intake.allowance, e.HeardOf()[t.id]
 	if now-a.countedAt > maxTransit {
@@ -32,7 +32,8 @@ func (e *Replicator) paced(t *track, from *peer, shareBytes int, now time.Durati
 	a.end, a.countedAt = end, now
 	allowed := min(a.bytes, shareBytes)
 	a.bytes = min(a.bytes-allowed, shareBytes)
-	return allowed + e.env.Link(from.region).Pace.Take(max(min(shareBytes, e.batchBytes)-allowed, 0), now)
+	most := min(shareBytes, max(e.batchBytes, e.outrunning(t, now)))
+	return allowed + e.env.Link(from.region).Pace.Take(max(most-allowed, 0), now)
 }
 
 // An asking is when a lane's last fetch was sent, and where the lane then ended in any region.
