@@ -65,6 +65,7 @@ This index is generated from the files' titles, by `go test ./test/manual -updat
 - [Hot data in tables outside the heap](decisions/hot-table.md)
 - [Importing from a source that is in use](decisions/import.md)
 - [Input that waits for the beat](decisions/input-that-waits-for-the-beat.md)
+- [What twelve copies pay to keep a write](decisions/keeping-a-write.md)
 - [Manifests for Kubernetes](decisions/kubernetes.md)
 - [Large writes: a connection for leases, and a probe before ordering](decisions/large-writes.md)
 - [Leads avoid machines that stall](decisions/leads-avoid-stalls.md)
@@ -197,6 +198,7 @@ This index is generated from the files' titles, by `go test ./test/manual -updat
 - [The backup's work never returned to its region](bugs/backups/backup-stays-in-the-wrong-region.md)
 - [Backups and restores trusted one node's clock](bugs/backups/backup-trusts-one-clock.md)
 - [Clients that came before a whole restore had ended](bugs/backups/clients-meet-a-whole-restore.md)
+- [Nobody checked the journal of a writer that had died](bugs/backups/dead-writers-journal-is-unchecked.md)
 - [With full disks, a backup stopped adding changes](bugs/backups/failed-copy-stops-the-backup.md)
 - [A fast region's last writes were left out of a backup's moment](bugs/backups/fast-region-is-left-out-of-a-backup.md)
 - [A restore's fence took every gateway out of its Service](bugs/backups/fence-makes-gateways-unready.md)
@@ -537,6 +539,7 @@ This index is generated from the files' titles, by `go test ./test/manual -updat
 - [A long read was sometimes answered after several seconds](bugs/load/long-read-is-answered-late.md)
 - [A long read within its limit was refused every time](bugs/load/long-read-never-passes.md)
 - [An overloaded node showed no strain as it moved a shard](bugs/load/moved-shard-hid-the-strain.md)
+- [A new leader fetched the other lanes slowly](bugs/load/new-leader-fetches-slowly.md)
 - [A new leader took a slow region to be keeping up](bugs/load/new-leader-forgets-laggards.md)
 - [A pause of one reactor could be taken for shorter than it was](bugs/load/one-reactor-stands-still.md)
 - [Overloaded followers replace a dead leader a little late](bugs/load/overloaded-failover-is-late.md)
