@@ -35,7 +35,13 @@ func savedRoom(p *config.Process) int {
 	return directory.SavedRoom(p.Cluster, saved)
 }
 
+// spareSplits are left to a gateway, for which room costs little. All would otherwise restart together, and each may take minutes to stop.
+const spareSplits = 2
+
 func withRoom(p *config.Process, splits int) *config.Process {
+	for spare := 0; p.IsGateway() && spare < spareSplits && p.Cluster.Shards<<(splits+1) <= topology.Slots; spare++ {
+		splits++
+	}
 	sized := *p
 	sized.Cluster = p.Cluster.WithRoom(splits)
 	return &sized

@@ -19,11 +19,11 @@ var causePaused = []byte(call.Paused)
 // windows admit one shard's calls. These kinds wait for different things, so each has its own, and one for the process.
 type windows struct{ reads, coldReads, writes, bulkyWrites admission.Window }
 
-func newWindows(shards int, memory *budget.Budget, full func() bool) []windows {
+func newWindows(cluster *topology.Cluster, memory *budget.Budget, full func() bool) []windows {
 	process := func() *admission.ProcessWindow { return &admission.ProcessWindow{Room: memory.CallRoom} }
 	reads, coldReads, writes, bulkyWrites := process(), process(), process(), process()
 	writes.Full = full
-	all, slots := make([]windows, shards), topology.Slots/shards+1
+	all, slots := make([]windows, cluster.MaxShards()), topology.Slots/cluster.Shards+1
 	for i := range all {
 		w := &all[i]
 		w.reads.Process, w.coldReads.Process, w.writes.Process, w.bulkyWrites.Process = reads, coldReads, writes, bulkyWrites

@@ -213,7 +213,7 @@ func newServer(o Options, l limits) (*Server, error) {
 	s.blocked.Patience = l.blindTime
 	s.openRoutes()
 	s.scheduler, s.firstQueue = fiber.NewScheduler(o.Loop)
-	s.windows = newWindows(o.Cluster.MaxShards(), s.budget, o.ProcessorsFull)
+	s.windows = newWindows(o.Cluster, s.budget, o.ProcessorsFull)
 	if o.TLS != nil {
 		s.handshakes = handshake.NewTurns(o.TLS)
 	}
