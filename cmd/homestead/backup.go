@@ -125,6 +125,11 @@ func (a *adminTarget) checkedOptions(cmd *cobra.Command) (redis.Options, error) 
 	return options, nil
 }
 
+func addParallelFlag(cmd *cobra.Command, parallel *int, verb string) {
+	cmd.Flags().IntVar(parallel, "parallel", 0, "the `number` of shards to "+verb+" at once (default two for each core, within a quarter of the memory)")
+	*parallel = backup.Parallel(config.MachineMemoryBytes())
+}
+
 func dialStreams(cmd *cobra.Command, target *adminTarget, rate string) (*pull.Cluster, error) {
 	bytesPerSecond, err := config.ParseRate(rate)
 	if err != nil {
@@ -168,7 +173,7 @@ after an interruption. It deletes nothing, unless --keep is given.`,
 	flags.StringVar(&every, "every", backup.DefaultEvery, "copy a shard again once its last copy has this `age`")
 	flags.StringVar(&keep, "keep", "", "with --follow, delete what no moment of this `age` or less needs")
 	flags.StringVar(&rate, "rate", backup.DefaultRate, "the most `bytes` a second to copy from one node")
-	flags.IntVar(&o.Parallel, "parallel", backup.DefaultParallel, "the `number` of shards to copy at once")
+	addParallelFlag(cmd, &o.Parallel, "copy")
 	flags.StringVar(&shards, "shards", "", "back up only this `range` of shards, such as 0-63, so that machines can share the work")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		b, key, err := place.resolve()
@@ -284,7 +289,7 @@ fits the data that it is for. It needs no cluster.`,
 	var parallel int
 	place.addFlags(cmd, "from")
 	cmd.Flags().BoolVar(&newest, "newest", false, "read only each shard's last copy, with its log")
-	cmd.Flags().IntVar(&parallel, "parallel", backup.DefaultParallel, "the `number` of shards to read at once")
+	addParallelFlag(cmd, &parallel, "read")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		a, catalog, err := place.catalog(cmd.Context())
 		if err != nil {

@@ -7,7 +7,6 @@ import (
 	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
-	"github.com/homestead-db/homestead/internal/backup"
 	"github.com/homestead-db/homestead/internal/backup/archive"
 	"github.com/homestead-db/homestead/internal/backup/restore"
 	"github.com/homestead-db/homestead/internal/base/partition"
@@ -51,7 +50,7 @@ A user who has been erased since the moment is never restored.`,
 	flags.BoolVar(&o.OthersStopped, "others-stopped", false, "finish a whole restore although an earlier run was killed, or its machine lost")
 	flags.BoolVar(&o.SkipVerify, "skip-verify", false, "do not read the backup first; damage then stops the restore partway")
 	addBreakSendsFlag(cmd, &o.BreakSends)
-	flags.IntVar(&o.Parallel, "parallel", backup.DefaultParallel, "the `number` of the backup's shards to restore at once")
+	addParallelFlag(cmd, &o.Parallel, "restore")
 	flags.StringVar(&shards, "shards", "", "restore only this `range` of the backup's shards, so that machines can share a whole restore")
 	flags.StringVar(&o.Scratch, "scratch", "", "the `folder` for sorting long logs and large users (default $TMPDIR)")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {

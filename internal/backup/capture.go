@@ -32,7 +32,7 @@ func Capture(ctx context.Context, cluster *pull.Cluster, names [][]byte, scratch
 	if err != nil {
 		return nil, nil, err
 	}
-	o := Options{Reader: "capture " + rand.Text(), Every: time.Duration(archive.Forever), Parallel: DefaultParallel, Log: log, capturing: true}
+	o := Options{Reader: "capture " + rand.Text(), Every: time.Duration(archive.Forever), Parallel: Parallel(0), Log: log, capturing: true}
 	if len(names) > 0 {
 		wanted, shape := map[string]bool{}, a.Topology()
 		newest := shape.MapAfter(cluster.Splits, func(topology.Shard) bool { return true })

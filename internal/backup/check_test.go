@@ -297,3 +297,26 @@ func TestAnotherBackupDoesNotHideTheAgeOfTheScheduledOne(t *testing.T) {
 		t.Error("a schedule that has been removed still counts, and so as one that has stalled")
 	}
 }
+
+func TestALossIsFoundInTimeWhenChecksHaveBecomeRare(t *testing.T) {
+	const copying = 10 * time.Second
+	for kind, limit := range map[string]time.Duration{"log/0*": longestCheckRest, "index": longestCheckRest, "copy": glanceInterval} {
+		for age := 11 * time.Minute; age < 11*time.Minute+longestCheckRest; age += 97 * time.Second {
+			withMockShard(t, func(t *testing.T, s *mockShard) {
+				folder := bucket.Folder(t.TempDir())
+				s.kept[2] = time.Hour
+				agent := NewAgent(Schedule{To: folder, Every: time.Hour, Keep: time.Hour, BytesPerSecond: 1 << 20}, topology.Node{ID: 2}, mockHost{s, 2}, slog.New(slog.DiscardHandler))
+				var running sync.WaitGroup
+				t.Cleanup(running.Wait)
+				running.Go(func() { agent.Run(t.Context()) })
+				pass(age)
+				must(0, os.Remove(must(filepath.Glob(filepath.Join(string(folder), "shards/*/*", kind)))[0]))
+				pass(limit + copying)
+				var copies int
+				if s.change(func() { copies = s.snapshots[2] }); copies != 2 || ageOf(t, folder) > 3*time.Second {
+					t.Errorf("after the loss of %s at %v, there are %d copies, and the backup is %v old", kind, age, copies, ageOf(t, folder))
+				}
+			})
+		}
+	}
+}

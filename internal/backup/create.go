@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"runtime"
+	"slices"
 	"sync"
 	"time"
 
@@ -19,11 +21,17 @@ import (
 
 // The defaults of a backup.
 const (
-	DefaultEvery    = "24h"
-	DefaultKeep     = "35d"
-	DefaultRate     = "128MiB"
-	DefaultParallel = 4
+	DefaultEvery = "24h"
+	DefaultKeep  = "35d"
+	DefaultRate  = "128MiB"
 )
+
+// Parallel returns how many shards a command should work on at once, on a machine with so much memory.
+// Each keeps about a core busy, or waits for its node or the bucket meanwhile.
+func Parallel(memoryBytes int64) int {
+	const fewest, shardBytes = 4, 130 << 20
+	return max(fewest, min(2*runtime.GOMAXPROCS(0), int(memoryBytes/4/shardBytes)))
+}
 
 const (
 	// resumeTime is how long the cluster keeps its log for a command that has died.
@@ -75,6 +83,11 @@ func Create(ctx context.Context, cluster *pull.Cluster, a *archive.Archive, o Op
 		c.shards = append(c.shards, &shardCreation{creation: c, number: shard})
 	}
 	for _, s := range c.shards {
+		if i := slices.Index(o.Shards, cluster.Topology().ParentOf(s.number)); i >= 0 && c.shards[i] != s {
+			s.parent = c.shards[i]
+		}
+	}
+	for _, s := range c.shards {
 		f := &follower{
 			archive: a, journal: journal, source: cluster.Shard(s.number), every: o.Every, wanted: o.Wanted, turns: turns, observer: s,
 			hold: stream.Hold{Reader: o.Reader, For: holdTime}, passing: !o.Follow,
@@ -110,7 +123,8 @@ type creation struct {
 type shardCreation struct {
 	*creation
 	number   topology.Shard
-	span     archive.Span // of its generation
+	parent   *shardCreation // if it was split from one that the run has
+	span     archive.Span   // of its generation
 	storedAt time.Time
 	reported archive.Generation // that generation, as it was then
 	// Of its copy, so many bytes have been read, which were some share of it.
@@ -128,7 +142,7 @@ func (s *shardCreation) supervise(ctx context.Context, f *follower) error {
 	for {
 		err := f.run(ctx)
 		s.mu.Lock()
-		reached, storedAt := s.reached != 0, s.storedAt
+		reached, storedAt, needed := s.reached != 0, s.storedAt, s.needed()
 		s.bytes, s.share = 0, 0
 		s.mu.Unlock()
 		if ctx.Err() != nil {
@@ -136,7 +150,11 @@ func (s *shardCreation) supervise(ctx context.Context, f *follower) error {
 		} else if errors.Is(err, pull.ErrSplit) {
 			return err
 		}
-		if failingSince.IsZero() || storedAt.After(failingSince) {
+		if !needed { // it may have no data yet
+			failingSince = time.Time{}
+			sleep(ctx, retryDelay)
+			continue
+		} else if failingSince.IsZero() || storedAt.After(failingSince) {
 			failingSince = time.Now()
 		}
 		if !s.Follow && time.Since(failingSince) > patience {
@@ -150,9 +168,14 @@ func (s *shardCreation) supervise(ctx context.Context, f *follower) error {
 	}
 }
 
+// needed reports whether a moment may take any users from the shard. A new one has none before its parent has closed their slots.
+func (s *shardCreation) needed() bool {
+	return s.parent == nil || s.reported.End.Moves.Names(s.number) || s.parent.reported.End.Moves.Names(s.number)
+}
+
 // end leaves a receipt for the date that the run reports. Unless the run has done its job, the log is kept for the next.
 func (s *shardCreation) end(ctx context.Context, f *follower, reached bool) (err error) {
-	if reached {
+	if reached && s.reported.Finished {
 		if err = s.reported.Settle(ctx); err == nil {
 			err = s.reported.StoreReceipt(ctx)
 		}
@@ -217,9 +240,11 @@ func (s *shardCreation) stored(g *archive.Generation, from stream.Date) {
 		return
 	}
 	s.span, s.storedAt = span, time.Now()
-	common := archive.Span{From: s.began + maxSkew, To: span.To}
+	common := archive.Span{From: s.began + maxSkew, To: archive.Forever}
 	for _, other := range s.shards {
-		if other.span.From == 0 {
+		if !other.needed() {
+			continue
+		} else if other.span.From == 0 {
 			return
 		}
 		common = archive.Span{From: max(common.From, other.span.From), To: min(common.To, other.span.To)}

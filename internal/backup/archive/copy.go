@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,12 +18,14 @@ var errMalformed = errors.New("a replica sent malformed effects")
 // sorters passes empty ones from one shard's copy to the next.
 var sorters = sync.Pool{New: func() any { return new(sorter) }}
 
-// A CopyWriter stores a snapshot's chunks as a generation's copy. It fills one run while it stores another.
+// A CopyWriter stores a snapshot's chunks as a generation's copy. It fills one run while it stores the two before,
+// as one connection to a bucket is slower than a node.
 type CopyWriter struct {
 	generation     *Generation
 	wanted         func(name []byte) bool
 	filling, spare *sorter
-	writing        future[run]
+	sealing        future[run]
+	storing        [2]future[run] // the last runs
 	index          index
 	tombstones     tombstones
 
@@ -79,23 +82,47 @@ func isUsers(slot topology.Slot, name []byte) bool {
 }
 
 func (w *CopyWriter) flush(ctx context.Context) error {
-	if err := w.Wait(); err != nil || len(w.filling.spans) == 0 {
+	if err := w.awaitSealing(); err != nil || len(w.filling.spans) == 0 {
 		return err
 	}
-	g, full := w.generation, w.filling
+	g, full, before := w.generation, w.filling, w.storing[0]
 	name := fmt.Sprintf("%s%s%06d", g.folder, partsFolder, len(w.index))
-	w.filling, w.spare = w.spare, full
-	w.writing = begin(func() (run, error) { return full.write(ctx, &g.archive.objects, name) })
+	sealing := begin(func() (run, error) {
+		if before != nil { // which is of this sorter's last
+			if _, err := before(); err != nil {
+				return run{}, err
+			}
+		}
+		return full.seal(&g.archive.objects, name), nil
+	})
+	w.filling, w.spare, w.sealing = w.spare, full, sealing
+	w.storing = [...]future[run]{w.storing[1], begin(func() (r run, err error) {
+		if r, err = sealing(); err == nil {
+			err = g.archive.bucket.Put(ctx, name, full.sealed)
+		}
+		return r, err
+	})}
 	return nil
+}
+
+func (w *CopyWriter) awaitSealing() error {
+	if w.sealing == nil {
+		return nil
+	}
+	r, err := w.sealing()
+	w.sealing, w.index = nil, append(w.index, r)
+	return err
 }
 
 // Wait returns once nothing is being stored.
 func (w *CopyWriter) Wait() error {
-	if w.writing == nil {
-		return nil
+	err := w.awaitSealing()
+	for _, stored := range w.storing {
+		if stored != nil {
+			_, failure := stored()
+			err = cmp.Or(err, failure)
+		}
 	}
-	r, err := w.writing()
-	w.writing, w.index = nil, append(w.index, r)
 	return err
 }
 

@@ -116,6 +116,12 @@ func (s *sorter) eachBlock(visit func(plain []byte, first, last rank)) {
 
 // write stores the items as a run, and empties the sorter.
 func (s *sorter) write(ctx context.Context, to *objects, name string) (run, error) {
+	r := s.seal(to, name)
+	return r, to.bucket.Put(ctx, name, s.sealed)
+}
+
+// seal leaves the run in sealed instead.
+func (s *sorter) seal(to *objects, name string) run {
 	r, sealed := run{Name: name}, slices.Grow(s.sealed[:0], len(s.arena)+len(s.arena)/16)
 	s.eachBlock(func(plain []byte, first, last rank) {
 		offset := int64(len(sealed))
@@ -123,7 +129,7 @@ func (s *sorter) write(ctx context.Context, to *objects, name string) (run, erro
 		r.Blocks = append(r.Blocks, block{first, last, offset, int64(len(sealed)) - offset})
 	})
 	s.sealed = sealed
-	return r, to.bucket.Put(ctx, name, sealed)
+	return r
 }
 
 func (r *run) bytes() (total int64) {

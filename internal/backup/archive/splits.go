@@ -43,6 +43,11 @@ func (m Moves) With(news []stream.Move) Moves {
 	return Moves(split.Since.Append(nil, &sorted))
 }
 
+// Names reports whether a new shard's slots have been closed in its parent.
+func (m Moves) Names(shard topology.Shard) bool {
+	return slices.ContainsFunc(m.list(), func(move stream.Move) bool { return move.To == shard })
+}
+
 func (m Moves) list() (l moveList) {
 	_ = wire.Decode([]byte(m), &l) // it is empty, or was sealed
 	return l
@@ -83,7 +88,7 @@ func (all moves) mapAt(cluster *topology.Cluster, date stream.Date) topology.Sha
 
 // sawOpening reports whether a new shard's generation goes as far as that.
 func (g *Generation) sawOpening() bool {
-	return slices.ContainsFunc(g.End.Moves.list(), func(m stream.Move) bool { return m.To == g.Shard })
+	return g.End.Moves.Names(g.Shard)
 }
 
 // mayHaveSweptBy reports whether the shard may by some date be deleting slots that it has given away.

@@ -62,7 +62,7 @@ func NewShard(number topology.Shard, replicas func(ctx context.Context, doubted 
 	return &Shard{Number: number, replicas: replicas, failedAt: map[Node]time.Time{}, leader: map[Node]bool{}, dateAt: time.Now()}
 }
 
-// ranked returns the replicas from the best. Shards differ on which of a region's they prefer.
+// ranked returns the replicas from the best. The first that is listed is planned to lead, and a plan spreads the second evenly too.
 func (s *Shard) ranked(ctx context.Context) []Replica {
 	all := s.replicas(ctx, false)
 	s.mu.Lock()
@@ -72,7 +72,7 @@ func (s *Shard) ranked(ctx context.Context) []Replica {
 		regions[r.Region] = cmp.Or(regions[r.Region], len(regions)+1)
 	}
 	if n := min(len(all), topology.CellSize); n > 0 {
-		all = slices.Concat(all[int(s.Number)%n:n], all[:int(s.Number)%n], all[n:])
+		all = slices.Concat(all[1:n], all[:1], all[n:])
 	}
 	penalty := func(r Replica) (p int) {
 		for _, bad := range []bool{time.Since(s.failedAt[r.Node]) < shunTime, time.Since(s.failedAt[Node{Region: r.Region}]) < shunTime, s.leader[r.Node]} {
