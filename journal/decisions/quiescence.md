@@ -29,6 +29,8 @@ On twenty cores of a host that other work kept at a load of 35 to 140, with fold
 | Before | 6.9 s | 10.9 | 70 MB | |
 | After | 6.3 s | 5.3 | 25 MB | 1.5 s |
 
+On six cores the cluster was still not ready after 90 s, as no cell quiesces before it is steady. A profile of a founding is flat: heartbeats, first touches of memory (14%) and making the stores (10%).
+
 **The aim of 2.5 cores is missed.** 24 nodes with only six shards took 0.73 cores, so 96 need 2.9 before they hold anything. That is some 170 wake-ups a second for each, half of whose cost is in the kernel.
 
 ## What went wrong

@@ -16,7 +16,7 @@ The *mover* runs where one fixed lane of the parent is owned. Each of its steps 
 | Copy a snapshot, and then entries | The child, with the effects | Each names the serial number that it follows, so up to 16 can be under way |
 | Close the range | Each of the parent's lanes | It only rises |
 | Name the end of the copy, as a handoff is named | Each of the child's lanes | It changes no data. The child then stores that it is done. |
-| Open, 1.24 s after the last close | The child | The serial number |
+| Open, once every region has every close, or else 1.24 s after the last | The child | The serial number |
 | Release the child's changes to feeds | The child, once they have the parent's | The serial number |
 | Delete the old copy | The parent | Deletions |
 
@@ -83,7 +83,7 @@ Reading found all of these. Fault runs had passed with them.
 
 One of 320 further seeds never finished. The mover's region had been declared lost just as the child was made, and had come back. Another of the child's cells ignored it until the child had started, and the order to start went only to the mover's own region. After 5 s the parent's leaders in the other regions now give it too, each after a strong read has shown that the child has no history.
 
-Killing the mover at each 200 ms of the switch, in the simulation, gave up to 3.12 s. The next mover counted the staleness bound from its own start. Every replica now notes when it applied the last close, which gave 2.22 s. Storing that the lanes are linked saves the next mover two rounds to every region, and gave 1.94 s. The wait itself could go if every cell confirmed the close, but a cell's next leader may have applied less than the one that answered. That was not tried.
+Killing the mover at each 200 ms of the switch, in the simulation, gave up to 3.12 s. The next mover counted the staleness bound from its own start. Every replica now notes when it applied the last close, which gave 2.22 s. Storing that the lanes are linked saves the next mover two rounds to every region, and gave 1.94 s. The wait itself [went later](#the-second-round).
 
 ## Measurements
 
@@ -112,15 +112,35 @@ A plain read has one more comparison, and a write three. A read with a token tha
 
 In format 8, 301 seeds that all split under faults found no loss, no wrong answer and no stall. So did 311 with a market, once the courier was mended. `operator/shards_double.py` passed with 13 kills, and refused no key for over 1.48 s.
 
+## The second round
+
+`BenchmarkSplit` splits one shard of 500 to 600 MB in four regions, on twenty cores of a host at a load of about 100, with folders in memory. Each row is one run, with all the changes above it. The first is from the table before, with larger values.
+
+| | Copy | Longest wait of a key that moved | Of one that stayed |
+|---|--:|--:|--:|
+| Before | 41 MB/s | 1.55 s | 144 ms |
+| The snapshot leaves out the half that stays, and the switch ends on the regions' word | 82 MB/s | 0.84 s | 173 ms |
+| A window of 32 steps, in two runs | 71 and 96 MB/s | 0.95 and 0.97 s | 285 and 245 ms |
+
+The copies last three or four seconds, of which the window takes half a second to open. After that the last run went at 115 MB/s, with steps that took 70 to 225 ms on a link of 60, so twelve replicas on one host were the limit. A shard of 2 GB did not fit in memory, and the shop's load was not tried.
+
+**The switch.** Each beacon now says from which slot its sender has applied every lane's close. The earlier worry was a cell's next leader, which may have applied less. But that starts with no lane fresh, and a lane is fresh only once it is applied as far as its owner has since said. All the closes were final by then, so it applies one before it serves any read. One close would not do: another lane's might come later. If any region is silent, or has a leader that is under 3 s old, the mover waits as before. Timing the closes so that they land together was the other option, and would have saved 90 ms.
+
+**Refusals for 40 s after a split** had been seen once. Every gateway restarted within two seconds of the order, and a stop lets nobody in for as long as any client's pipeline goes on, which may be two minutes. `TestAGatewayServesThroughTwoSplits` has such a client, and found the gateway's port closed after the split had ended. That run's logs were not kept, so this is the likely cause and not a proven one. A gateway now starts with room for two more splits. A third still restarts it.
+
+**The tens of thousands of unknown outcomes** in recorded runs are a few connections. In a run with 82,170, two bulk loaders' pipelines made 63,160, and one of those was on a node that had been killed.
+
+**An export or a single backup** now waits only for the new shards whose slots its parents' logs have closed.
+
 ## What is left
 
 - In a shard that has ever lost data, a replica that restarts after the order refuses the moving half until the child has started. It cannot tell [which came first](../bugs/folders/splits-after-a-loss.md#the-second-fix).
-- The copy of a shard starts again if the node that reads its snapshot dies. Resuming needs snapshots that can be read by slot, which would also spare the copy and the deletion from reading the half that stays.
+- The copy of a shard starts again if the node that reads its snapshot dies. That wastes at most 100 s for a shard of 20 GB. Copying in ranges of slots would let it resume, but history lies in the order of its files, which each range would have to read through again.
 - The command asks for room for half of all data, though only a few shards are copied at once.
 - Nodes restart to make room, so clients' connections are closed once.
-- An export or a single backup fails while any new shard has yet to be copied, though its moment may not need that shard.
+- The old copy is deleted one step at a time, at 35,000 keys a second.
 - Six of 16,000 seeds of all kinds stalled in the tree that first had splits, and none has been traced.
 - With a market, seed 177 of d23c832f stalls a cell's move. The parent had lost data on an order, the log of its pump on duty did not go back far enough, and the stored progress crept on by an entry every few seconds. So the feeds neither caught up nor declared a gap. It has not been traced. A fault of that kind, in which a stand-in dropped its progress, has since been fixed without any split.
 - If every log is lost after the close, the copy starts again with the range closed.
 - `start-empty` in the second before a child starts dates a loss of data, though there was none. Older tokens then get `BADTOKEN` there.
-- A gateway of a cluster that has been split starts twice, as it has no disk to remember that on.
+- A gateway of a cluster that has been split three times starts twice, as it has no disk to remember that on.

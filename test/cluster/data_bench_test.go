@@ -1,13 +1,16 @@
 package cluster
 
 import (
+	"bytes"
 	"context"
+	"encoding/json"
 	"flag"
 	"fmt"
 	"io"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -17,6 +20,8 @@ import (
 	"github.com/redis/go-redis/v9"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/homestead-db/homestead/internal/base/partition"
+	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/lab/dev"
 	"github.com/homestead-db/homestead/internal/lab/dev/devtest"
 	"github.com/homestead-db/homestead/internal/lab/valkeytest"
@@ -26,7 +31,8 @@ import (
 )
 
 var (
-	megabytesFlag = flag.Int("megabytes", 300, "the size of the values in BenchmarkBackup")
+	megabytesFlag = flag.Int("megabytes", 300, "the size of the values in BenchmarkBackup and BenchmarkSplit")
+	shardsFlag    = flag.Int("shards", 6, "how many BenchmarkBackup has")
 	keysFlag      = flag.Int("keys", 500_000, "how many BenchmarkImport copies")
 )
 
@@ -73,21 +79,75 @@ func BenchmarkBackup(b *testing.B) {
 
 func timeBackup(b *testing.B, url string) {
 	keyFile, size := filepath.Join(b.TempDir(), "key"), *megabytesFlag
-	options := dev.Options{Dir: b.TempDir(), Workload: &workload.Workload{Regions: []string{usWest, usEast}, RTTMillis: [][]float64{{0, 60}, {60, 0}}}}
+	options := dev.Options{Dir: b.TempDir(), Shards: *shardsFlag, Workload: &workload.Workload{Regions: []string{usWest, usEast}, RTTMillis: [][]float64{{0, 60}, {60, 0}}}}
 	source := devtest.Start(b, options)
 	w := open(b, source.ManifestPath())
 	w.must(os.WriteFile(keyFile, []byte(strings.Repeat("5a", 32)), 0o600))
 	keys := w.fillOrders(size)
 	run := func(label string, amount int, unit, want string, args ...string) {
-		w.timeStep(label, amount, unit, func() { w.expectTool(true, want, append(args, "--key-file", keyFile, "--addr", w.addr(usWest))...) })
+		var done *tool
+		w.timeStep(label, amount, unit, func() {
+			done = w.startTool(b.TempDir(), append(args, "--key-file", keyFile, "--addr", w.addr(usWest))...).expect(true)
+		})
+		if !strings.Contains(done.output.String()+done.said.String(), want) {
+			b.Fatalf("it should have said %q:\n%s%s", want, &done.output, &done.said)
+		}
+		fmt.Printf("  the command's memory: %d MB\n", done.ProcessState.SysUsage().(*syscall.Rusage).Maxrss>>10)
 	}
-	run("backup, from one node at a time", size, "MB", "has every write", "backup", "create", "--no-encrypt", "--to", url, "--parallel", "1")
+	run("backup", size, "MB", "has every write", "backup", "create", "--to", url)
 	run("one user's restore", 50, "keys", "Restored 50 keys", "restore", "--from", url, "--partition", "42", "--at", "latest", "--replace")
 	w.must(source.Stop())
 	w.must(os.RemoveAll(options.Dir))
 	w = open(b, devtest.Start(b, options).ManifestPath())
 	run("whole restore", size, "MB", fmt.Sprint("Restored ", keys, " keys"), "restore", "--from", url)
 	w.expectKeys(usEast, keys, 0)
+}
+
+// BenchmarkSplit splits one shard in four regions, while each has a user on either side who keeps writing. Run it with -benchtime 1x.
+func BenchmarkSplit(b *testing.B) {
+	w := open(b, devtest.Start(b, dev.Options{Dir: b.TempDir(), Shards: 1}).ManifestPath())
+	w.fillOrders(*megabytesFlag)
+	w.expectTool(true, "The order is stored", "shards", "split", "--addr", w.addr(usWest), "--no-wait")
+	ctx, stop := context.WithCancel(b.Context())
+	defer stop()
+	var probing sync.WaitGroup
+	for _, region := range w.cluster.Regions {
+		for _, moves := range []bool{false, true} {
+			var key string
+			for i := 0; key == "" || partition.Slot(partition.Of([]byte(key))) >= topology.Slots/2 != moves; i++ {
+				key = fmt.Sprintf("{%s/probe%d}", region, i)
+			}
+			c := w.goClient(slices.Index(w.cluster.Regions, region), true)
+			probing.Go(func() {
+				fmt.Printf("%s (moves: %t) went %v without a write\n", key, moves, w.probe(ctx, c, key).Round(time.Millisecond))
+			})
+		}
+	}
+	w.expectTool(true, "The cluster has 2 shards.", "shards", "split", "--addr", w.addr(usWest), "--to", "2")
+	stop()
+	probing.Wait()
+	copying := w.loggedAt("a new shard is catching up").Sub(w.loggedAt("a new shard is copying"))
+	fmt.Printf("copying: %.1f s, %.0f MB/s of the half that moves\n", copying.Seconds(), float64(*megabytesFlag)/2/copying.Seconds())
+	fmt.Printf("from the opening to the end: %.1f s\n", w.loggedAt("a new shard is done").Sub(w.loggedAt("a new shard is serving")).Seconds())
+}
+
+// loggedAt returns when some node logged a message.
+func (w world) loggedAt(message string) time.Time {
+	for _, n := range w.cluster.Nodes {
+		log, err := os.ReadFile(n.Log)
+		w.must(err)
+		for line := range bytes.Lines(log) {
+			var record struct {
+				Time time.Time
+				Msg  string
+			}
+			if json.Unmarshal(line, &record) == nil && record.Msg == message {
+				return record.Time
+			}
+		}
+	}
+	w.Fatalf("no node has logged %q", message)
+	return time.Time{}
 }
 
 // BenchmarkImport copies keys of all types from a Valkey that takes 2,000 writes a second, while a node

@@ -1,13 +1,16 @@
 package cluster
 
 import (
+	"bufio"
 	"cmp"
 	"context"
 	"errors"
 	"flag"
 	"fmt"
+	"io"
 	"maps"
 	"math/rand/v2"
+	"net"
 	"slices"
 	"strings"
 	"sync"
@@ -300,4 +303,57 @@ func TestASplitIsRefusedDuringAWholeRestore(t *testing.T) {
 	w := startWith(t, dev.Options{Shards: 1, Workload: twoNearRegions()})
 	w.surely(usWest, "HS.FENCE", "ON", 0)
 	w.expectTool(false, "is being restored", "shards", "split", "--addr", w.addrIn(usWest))
+}
+
+// A new shard cannot start while a region is away, and has no users meanwhile.
+func TestASplitThatIsHeldUpStopsNoExportOrBackup(t *testing.T) {
+	takeRoom(t)
+	url, w := buckettest.Folder(t), open(t, devtest.Start(t, dev.Options{Shards: 2}).ManifestPath())
+	tags, addr := w.stock(40), w.addr(usWest)
+	w.expectTool(true, "The order is stored", "shards", "split", "--addr", addr, "--no-wait")
+	w.fault("kill", euNorth)
+
+	exported, err := w.tool("export", "--addr", addr)
+	if keys := strings.Count(exported, "stocked"); err != nil || keys < 4*len(tags) {
+		t.Errorf("the export has %d keys, and ends with %s", keys, exported[max(len(exported)-500, 0):])
+	}
+	w.expectTool(true, "has every write", "backup", "create", "--no-encrypt", "--to", url, "--addr", addr)
+	if restorable, _ := w.tool("export", "--from", url); strings.Count(restorable, "stocked") < 4*len(tags) {
+		t.Errorf("the backup lacks keys: %s", restorable[max(len(restorable)-500, 0):])
+	}
+	w.expectTool(true, "waiting", "shards", "--addr", addr)
+}
+
+// A gateway used to restart for each split. That can take two minutes, in which it lets nobody in.
+func TestAGatewayServesThroughTwoSplits(t *testing.T) {
+	takeRoom(t)
+	w := open(t, devtest.Start(t, dev.Options{Shards: 2, Workload: &workload.Workload{Regions: []string{usWest, usEast}, RTTMillis: [][]float64{{0, 10}, {10, 0}}}}).ManifestPath())
+	gateway, err := w.cluster.StartGateway(t.Context(), usEast, devtest.Binary(t))
+	w.must(err)
+	defer func() { w.must(gateway.Stop()) }()
+	dial := func() net.Conn {
+		c, err := net.Dial("tcp", gateway.Addr)
+		w.must(err)
+		return c
+	}
+	loader, kept := dial(), dial()
+	defer func() { _, _ = loader.Close(), kept.Close() }()
+	go func() { _, _ = io.Copy(io.Discard, loader) }()
+	go func() { // which never waits for a reply, so that no stop could tell where its pipeline ends
+		for err := error(nil); err == nil; time.Sleep(time.Millisecond) {
+			_, err = io.WriteString(loader, "INCR loaded\r\n")
+		}
+	}()
+
+	replies := bufio.NewReader(kept)
+	for _, to := range []string{"4", "8"} {
+		w.expectTool(true, "The cluster has "+to+" shards.", "shards", "split", "--addr", w.addr(usWest), "--to", to)
+		w.must(dial().Close())
+		for user := range 64 {
+			_, _ = fmt.Fprintf(kept, "SET {%d} %s\r\n", user, to)
+			if reply, err := replies.ReadString('\n'); reply != "+OK\r\n" {
+				t.Fatalf("with %s shards, a connection from before gets %q (%v)", to, reply, err)
+			}
+		}
+	}
 }

@@ -1,6 +1,7 @@
 package cell
 
 import (
+	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/core/clock"
 	"github.com/homestead-db/homestead/internal/core/founding"
@@ -26,6 +27,20 @@ func (r relayed) Date() (clock.Date, bool) { return r.clock.Date(r.env.Now()) }
 
 func (r relayed) Owns(id lane.ID) bool {
 	return r.leader != nil && r.leader.serving && r.leader.sequencer(id) != nil
+}
+
+func (r relayed) ClosedEverywhere(from topology.Slot) bool {
+	return r.leader != nil && r.leader.replicator.ClosedEverywhere(from)
+}
+
+// ClosedFrom counts only closes that no read can pass any more.
+func (l *leader) ClosedFrom() topology.Slot {
+	if v := l.view.Load(); v != nil && l.cluster.Room > 0 {
+		if first := l.relay.ClosedFrom(); v.end <= first && first < topology.Slots {
+			return first
+		}
+	}
+	return 0
 }
 
 func (s *sequencing) Feeds() (*event.Catalog, bool)     { return s.relay.Feeds(s.lane) }

@@ -20,9 +20,11 @@ func (c *Cell) Stream() *stream.Server { return c.stream }
 // streamed presents a Cell to that.
 type streamed struct{ *Cell }
 
-func (s streamed) Snapshot() snapshot.Source { return s.store().Snapshot() }
-func (s streamed) Splits() *split.State      { return &s.relay.Splits }
-func (s streamed) Leader() topology.NodeID   { return s.group.Leader() }
+func (s streamed) Snapshot(from topology.Slot) snapshot.Source {
+	return s.store().Snapshot().From(from)
+}
+func (s streamed) Splits() *split.State    { return &s.relay.Splits }
+func (s streamed) Leader() topology.NodeID { return s.group.Leader() }
 
 func (s streamed) Unfit() string {
 	if s.group.Retired() || s.group.Presuming() || s.dispute.Silenced() {

@@ -80,7 +80,8 @@ func (e *Replicator) beaconFor(p *peer, now time.Duration) *Beacon {
 		Sent: Stamp{e.id, now}, Echo: p.beacon.Sent, Held: now - p.heardAt, Delay: e.env.Delay(),
 		Able: e.able(now), Steady: e.steady(now), Drained: e.drained(),
 		Loading: e.state.Loading, InDoubt: e.InDoubt() || !e.Joined(), Recoveries: e.recoveriesFor(p), Settled: e.settled(now),
-		Lanes: make([]Progress, len(e.lanes)),
+		ClosedFrom: e.env.ClosedFrom(),
+		Lanes:      make([]Progress, len(e.lanes)),
 	}
 	for _, t := range e.lanes {
 		b.Lanes[t.id] = Progress{

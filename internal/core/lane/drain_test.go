@@ -1,6 +1,11 @@
 package lane
 
-import "github.com/homestead-db/homestead/internal/base/membership"
+import (
+	"github.com/homestead-db/homestead/internal/base/membership"
+	"github.com/homestead-db/homestead/internal/base/topology"
+)
+
+func (c *testCell) ClosedFrom() topology.Slot { return 0 }
 
 func (c *testCell) RegionDrained() bool { return false }
 

@@ -1,9 +1,11 @@
 package lane
 
 import (
+	"slices"
 	"time"
 
 	"github.com/homestead-db/homestead/internal/base/timing"
+	"github.com/homestead-db/homestead/internal/base/topology"
 )
 
 // maxMarks bounds what a cell that is far behind remembers.
@@ -50,6 +52,20 @@ func (e *Replicator) FreshUntil(id ID) time.Duration {
 		return asOf + timing.Staleness
 	}
 	return 0
+}
+
+// ClosedEverywhere reports that no cell can serve the slots from one on, without waiting for their copies to get stale.
+//
+// Each leader has said under its lease that it has applied every lane's close. A later one starts with no lane fresh,
+// and has to apply a lane's close before it is. A cell that is steady has long been its region's only one to be heard.
+func (e *Replicator) ClosedEverywhere(from topology.Slot) bool {
+	now := e.env.Now()
+	closed := func(first topology.Slot) bool { return first != 0 && first <= from }
+	settled := e.membership == e.founding || e.membership.Changing() == 0 && e.settled(now) != 0
+	return settled && e.steady(now) && e.env.Leads() && closed(e.env.ClosedFrom()) && !slices.ContainsFunc(e.peers, func(p *peer) bool {
+		b := &p.beacon
+		return !closed(b.ClosedFrom) || !b.Steady || b.Echo.Replicator != e.id || !p.inTouch(now)
+	})
 }
 
 // HeardOf returns how far each lane goes in this cell's log, or in another's by its

@@ -59,7 +59,9 @@ type Beacon struct {
 	Recoveries []Generation
 	// Settled is the membership that the cell has committed and acted on, if that is not the founding one: see regions.go.
 	Settled membership.Membership
-	Lanes   []Progress
+	// ClosedFrom is the Env's.
+	ClosedFrom topology.Slot
+	Lanes      []Progress
 }
 
 // Progress is how a cell stands in one lane.
@@ -90,6 +92,9 @@ func (m *Beacon) Code(c *wire.Codec) {
 	c.Bool(&m.Loading)
 	if c.Since(6) {
 		m.Settled.Code(c)
+	}
+	if c.Since(8) {
+		wire.Int(c, &m.ClosedFrom)
 	}
 	wire.Slice(c, &m.Lanes, topology.MaxRegions, func(s *Progress, c *wire.Codec) {
 		wire.Int(c, &s.Promised)

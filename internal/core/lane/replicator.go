@@ -69,6 +69,8 @@ type Env interface {
 	Plans() []uint64
 	// RegionDrained reports whether the region is drained, which a cell that has lost its disks has forgotten.
 	RegionDrained() bool
+	// ClosedFrom returns the first slot that the replica has closed in every lane, for a split, or else zero.
+	ClosedFrom() topology.Slot
 	// Unfinished reports whether the cluster's founding is, for all that this node knows.
 	Unfinished() bool
 	// Membership returns the stages that the directory knows regions to have reached in every shard.

@@ -74,7 +74,7 @@ func (j *job) copyOn(a split.Arrival) {
 		j.movedAt, j.retryAt = j.env.Now(), j.env.Now()+latePause
 	case a.Stage == split.Empty:
 		j.closeSnapshot()
-		j.ask(stream.Request{Op: stream.Open}, func(r *stream.Response) {
+		j.ask(stream.Request{Op: stream.Open, From: j.slots.First}, func(r *stream.Response) {
 			if r.Failure == 0 {
 				s.snapshot, s.serial, a.Cursor = r.Snapshot, a.Serial+1, event.Cursor(r.Cursor)
 				j.fill(a, split.Copying, nil)

@@ -85,7 +85,7 @@ func (j *job) finish(a split.Arrival, now time.Duration) {
 	case a.Stage == split.Filled:
 		j.fill(a, split.Linked, nil) // or else the next mover would keep the range closed while it did that again
 	case a.Stage == split.Linked:
-		if now >= j.ClosedBy+staleTime {
+		if now >= j.ClosedBy+staleTime || j.replica.ClosedEverywhere(j.slots.First) {
 			j.fill(a, split.Open, nil)
 		}
 	case a.Stage == split.Open && !j.relay.Fed(c.closes):

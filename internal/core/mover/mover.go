@@ -57,6 +57,8 @@ type Replica interface {
 	Stream() *stream.Server
 	// Owns reports whether it leads a cell that takes a lane's writes.
 	Owns(lane.ID) bool
+	// ClosedEverywhere reports that every region is known to have applied every lane's close of the slots from one on.
+	ClosedEverywhere(from topology.Slot) bool
 	Date() (_ clock.Date, known bool)
 }
 

@@ -28,7 +28,7 @@ func (j *job) sweepOn(remove func(deletions []byte), ended func()) {
 		j.wait("the node does not know the date")
 		return
 	case j.sweep == nil:
-		j.sweep = &sweep{data: j.replica.Store().Snapshot()}
+		j.sweep = &sweep{data: j.replica.Store().Snapshot().From(j.slots.First)}
 	case j.sweep.ended:
 		j.endSweep()
 		ended()

@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// maxWindow steps of the default size fill 130 MB/s of a link with a round trip of 60 ms.
-	maxWindow = 16
+	// maxWindow steps of the default size carry 160 MB/s, if each takes 100 ms over a link with a round trip of 60.
+	maxWindow = 32
 	// The window narrows once a step takes slowStep, which is long before one would time out.
 	slowStep = call.Timeout / 4
 )

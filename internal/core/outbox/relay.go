@@ -53,6 +53,8 @@ type Replica interface {
 	Stream() *stream.Server
 	// Owns reports whether it leads a cell that takes a lane's writes.
 	Owns(lane.ID) bool
+	// ClosedEverywhere is mover.Replica's.
+	ClosedEverywhere(from topology.Slot) bool
 	Date() (_ clock.Date, known bool)
 	// OldestData returns the oldest one that its data may have been written in.
 	OldestData() wire.Version

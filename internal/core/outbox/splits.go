@@ -27,6 +27,9 @@ func (r *Relay) awaitsParent() bool {
 // moving presents a relay to its mover.
 type moving struct{ *Relay }
 
+// ClosedFrom is that of the Splits.
+func (r *Relay) ClosedFrom() topology.Slot { return r.Splits.ClosedFrom(r.lanes()) }
+
 func (m moving) Lanes() topology.RegionSet { return m.lanes() }
 
 func (m moving) Fed(upTo lane.Vector) bool { return new(m.Start()).Covers(upTo) }

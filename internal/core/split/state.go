@@ -97,6 +97,14 @@ func (s *State) FollowMap() bool {
 	return true
 }
 
+// ClosedFrom returns the first slot that every one of some lanes has closed, or else topology.Slots.
+func (s *State) ClosedFrom(lanes topology.RegionSet) (first topology.Slot) {
+	for id := range lanes.All {
+		first = max(first, s.Records[id].End(s.Cluster))
+	}
+	return first
+}
+
 // Refuses reports whether a request is known to be for a slot that the shard does not serve.
 func (s *State) Refuses(r *call.Request) bool {
 	return r.Slot >= s.End && s.Known && !IsLanes(r.Partition)

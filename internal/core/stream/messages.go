@@ -106,8 +106,9 @@ type Request struct {
 	MaxBytes int
 	Hold     Hold
 	// ForEvents says that the reader is the replica's own relay, which takes no effects, and so may read a new shard's copy. ForMover
-	// says that it is the mover. Neither is encoded.
+	// says that it is the mover. From is the first slot that its snapshot needs. None is encoded.
 	ForEvents, ForMover bool
+	From                topology.Slot
 }
 
 // Code implements wire.Value.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/snapshot"
 	"github.com/homestead-db/homestead/internal/storage/headroom"
 )
@@ -22,7 +23,7 @@ type openSnapshot struct {
 	usedAt time.Duration
 }
 
-func (s *Server) open() *Response {
+func (s *Server) open(from topology.Slot) *Response {
 	_, date := s.replica.Date()
 	switch {
 	case date == 0:
@@ -32,7 +33,7 @@ func (s *Server) open() *Response {
 	case s.env.Headroom() >= headroom.Overdrawn:
 		return failure(Unavailable, "the node's disk is full")
 	}
-	o := &openSnapshot{Source: s.replica.Snapshot(), id: s.env.Random() | 1, usedAt: s.env.Now()}
+	o := &openSnapshot{Source: s.replica.Snapshot(from), id: s.env.Random() | 1, usedAt: s.env.Now()}
 	s.snapshots = append(s.snapshots, o)
 	return &Response{Snapshot: o.id, Cursor: s.applied(), Date: date}
 }

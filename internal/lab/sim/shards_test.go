@@ -101,7 +101,7 @@ func (p *prober) longestOutage() (longest time.Duration) {
 	return longest
 }
 
-func TestASplitRefusesNoRangeForTwoSeconds(t *testing.T) {
+func TestASplitRefusesNoRangeForASecond(t *testing.T) {
 	t.Parallel()
 	l := splittingLayout()
 	l.shards = 4 // so that each region has a mover
@@ -118,7 +118,7 @@ func TestASplitRefusesNoRangeForTwoSeconds(t *testing.T) {
 		w.stop(probers...)
 		for i, p := range probers {
 			t.Logf("prober %d went unanswered for %v", i, p.longestOutage())
-			w.expect(p.longestOutage() > timing.Staleness && p.longestOutage() < 2*second, "a range was refused for %v", p.longestOutage())
+			w.expect(p.longestOutage() > timing.Beacon && p.longestOutage() < second, "a range was refused for %v", p.longestOutage())
 		}
 		w.await(recoveryTime, w.unswept)
 	})

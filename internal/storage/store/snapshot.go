@@ -78,6 +78,12 @@ func (sh *Bank) Snapshot() *Snapshot {
 	return sn
 }
 
+// From lets Chunk leave out the slots before one, which spares it their reading. It must come first.
+func (sn *Snapshot) From(first topology.Slot) *Snapshot {
+	sn.bounds.First = max(sn.bounds.First, first)
+	return sn
+}
+
 // Chunk returns effects that put the next maxBytes or so of the content, and the cursor to
 // continue from. A nil cursor starts, and an empty next ends. A chunk may be empty. Applying all
 // chunks to an empty shard rebuilds this one. Only History and Outcomes come out of the order of its keys.

@@ -142,6 +142,7 @@ func (x step) switchOver(i int) {
 			s.replica.fresh[id] = s.replica.fresh[id] && applied == at[id]
 		}
 	}, "mover %d waits out the staleness bound", i)
+	x.offer(closed && !m.waited && f.replica.applied == at, func(s *state) { s.movers[i].waited = true }, "mover %d hears that the replica has the closes", i)
 	x.offer(r.stage == filled && !f.child.hidden, func(s *state) { s.child.linked = true }, "mover %d links the child's lanes", i)
 	x.propose(i, r.stage == filled && (f.child.linked || !x.Link), proposal{record: record{stage: linked}}, "stores that they are linked")
 	x.propose(i, r.stage == linked && (m.waited || !x.WaitOut), proposal{record: record{stage: open}}, "opens the child")
