@@ -173,6 +173,7 @@ This index is generated from the files' titles, by `go test ./test/manual -updat
 - [Tests that failed on a busy host](reviews/flaky-tests.md)
 - [A second checker that shares no code](reviews/independent-check.md)
 - [A second reading of the tests that were made less strict](reviews/loosened-tests.md)
+- [Quiescence, backup journals and followers' applying, tried on real nodes](reviews/quiescence-journals-and-followers.md)
 - [A review of the tests that were changed](reviews/review-of-changed-tests.md)
 - [Trying to lose a write through copies, founding and drafts](reviews/review-of-copies-and-founding.md)
 - [A second reading of the tests that changed after v0.7.0](reviews/review-of-tests-changed-since-v0.7.0.md)
