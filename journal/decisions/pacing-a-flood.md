@@ -41,7 +41,7 @@ Its core stayed full at any pace, as three nodes shared it. And once some writes
 - The new calls must exceed by a fifth the best second of answers, after a whole second of the long queue. The flood ends as soon as they are within that rate. So a load that can be carried slowly still is.
 - The floor is 65% of that best second, where it had been 80% of the rate before the outage.
 
-The price is a later onset, of about 1.3 s.
+With an onset after one second, the same script still refused 29,000 writes over 18 s. The stand-in had been truly slow for three seconds, with thousands of new connections and a cold cache, and its best second was measured then. The queue must now stand for 4 s. A region's death at the peak matters more than a flood's first seconds.
 
 ## Results
 
@@ -52,13 +52,13 @@ The price is a later onset, of about 1.3 s.
 | Before | 1.23 | 188; 1,230 | 193; 1,225 |
 | A line for connections that only read, and nothing for floods, on a quieter occasion | 1.63 | 903; 1,235 | 911; 1,245 |
 | That line, and the pace as it first landed | 1.07 | 91; 974 | 18; 130 |
-| The pace as it is now, at 470,000 | 0.96 | 134; 1,167 | 65; 1,117 |
+| The pace with an onset after a second, at 470,000 | 0.96 | 134; 1,167 | 65; 1,117 |
 
 The last row's writes a second were 6% more than the third's. Its onset reached into the third second, and later seconds had read p99s of 15 to 86 ms, with the generator 39 ms late at p99. The second row served only 93% of the reads, and the others all. So the line does little by itself once processors are full, and quick answers cost 15 to 35% of the writes that could be carried.
 
 ## What is left
 
-- **The onset.** A flood is recognized after about 1.3 s, and its queue takes another to drain. Those writes wait a second, and in a flood of under four minutes they are over 1% of all. A quicker onset would take a stand-in's first seconds for one.
+- **The onset.** A flood is recognized after 4 s, and again each minute, and its queue takes another second to drain. Those writes wait a second, and are well over 1% of all. So the aims are met at best between onsets. A quicker onset would take a stand-in's first seconds for one.
 - A load of up to a fifth over what can be carried keeps the long queue, and its reads are slow.
 - A flood of disks or links, beside idle processors, keeps the queue of 300 ms.
 - A pool whose connections both read and write gains nothing from the line.

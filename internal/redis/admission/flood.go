@@ -13,9 +13,11 @@ const (
 	// bestFading is the share by which the best rate of answers falls in a round.
 	bestFading = 0.002
 
-	// A flood begins once a queue of onsetDelay has stood on full processors in all the rounds, and new calls have come at
-	// leastExcess times the best rate. No fewer than leastFloodRate calls a second fill processors.
+	// A flood begins once a queue of onsetDelay has stood for onsetTime, the processors are full, and new calls come at leastExcess times
+	// the best rate. A node that stands in for a region is slow for a few seconds, with new connections and a cold cache, and its
+	// best must be measured after those. No fewer than leastFloodRate calls a second fill processors.
 	onsetDelay     = 50 * time.Millisecond
+	onsetTime      = 4 * time.Second
 	leastExcess    = 1.2
 	leastFloodRate = 1000
 	// It ends once they are within that rate, or none has met the pace for calmTime. In case that rate was measured at a bad
@@ -24,7 +26,7 @@ const (
 
 	// While a queue of floodDelay stands on full processors, the pace is what drains that in floodDrainTime. It is then below
 	// the answers' rate by at least leastCut, and at most mostCut. It keeps leastPace of the best rate.
-	floodDelay                   = 12 * time.Millisecond
+	floodDelay                   = 10 * time.Millisecond
 	floodDrainTime               = 500 * time.Millisecond
 	leastCut, mostCut, leastPace = 0.04, 0.3, 0.65
 	// It rises by leastRise in a round without a queue, and by as much more as the processors have had room, up to mostRise.
@@ -45,7 +47,8 @@ type flood struct {
 	rise       float64
 	base       time.Duration // of the answers' delays
 
-	credit                     float64 // calls
+	credit                     float64       // calls
+	calmAt                     time.Duration // when there last was no such queue
 	beganAt, creditedAt, metAt time.Duration
 
 	retries retries
@@ -132,18 +135,21 @@ func (f *flood) advance(full func() bool, now time.Duration) {
 	}
 	copy(f.rounds[1:], f.rounds[:])
 	f.rounds[0], f.open = f.open, round{began: now}
-	answers, offers, standing := f.rates(floodRounds, now)
-	pacedAnswers, _, pacedStanding := f.rates(pacingRounds, now)
+	answers, offers, _ := f.rates(floodRounds, now)
+	pacedAnswers, _, standing := f.rates(pacingRounds, now)
 	if !f.lasts.Load() {
 		f.best, f.base = f.best*(1-bestFading), f.base+baseRise*(span/floodRound)
 	}
-	f.best, f.base = max(f.best, answers, leastFloodRate), min(f.base, pacedStanding)
+	f.best, f.base = max(f.best, answers, leastFloodRate), min(f.base, standing)
 
 	switch {
 	case f.lasts.Load():
-		f.steer(full(), pacedAnswers, pacedStanding-f.base)
+		f.calmAt = now
+		f.steer(full(), pacedAnswers, standing-f.base)
 		f.lasts.Store(offers > f.best && now-f.metAt < calmTime && now-f.beganAt < floodTime)
-	case pacedStanding-f.base > onsetDelay && full() && standing-f.base > onsetDelay && offers > leastExcess*f.best:
+	case standing-f.base <= onsetDelay || span > floodRounds*floodRound:
+		f.calmAt = now
+	case full() && now-f.calmAt >= onsetTime && offers > leastExcess*f.best:
 		f.beganAt, f.creditedAt, f.metAt, f.credit = now, now-burstTime, now, 0
 		f.steer(true, answers, standing-f.base)
 		f.lasts.Store(true)

@@ -17,7 +17,7 @@ func TestWhatAFloodLetsInIsQuick(t *testing.T) {
 	for _, capacity := range []int{5, 20, 200} {
 		p, s := newProcess(capacity, 0)
 		s.rate = 2 * capacity
-		if p.run(1500*ms, s); !p.shards[0].Flooded() {
+		if p.run(4500*ms, s); !p.shards[0].Flooded() {
 			t.Error("calls may still wait for a seat")
 		}
 		p.run(2*time.Second, s)
@@ -56,7 +56,7 @@ func TestRetriesKeepNoFloodGoing(t *testing.T) {
 	p, s := newProcess(40, 0)
 	p.crowd()
 	s.rate, s.retries = 80, 40
-	if p.run(3*time.Second, s); !p.shards[0].Flooded() {
+	if p.run(6*time.Second, s); !p.shards[0].Flooded() {
 		t.Fatal("there is no flood")
 	}
 	s.rate = 34
@@ -66,15 +66,17 @@ func TestRetriesKeepNoFloodGoing(t *testing.T) {
 	}
 }
 
-// Its load doubles, and half of that is stuck until it has taken the lanes over.
+// Its load doubles, and half of that is stuck until it has taken the lanes over. It is slow for 3.5 s.
 func TestAStandInThatCanCarryItsLoadIsNotPaced(t *testing.T) {
 	p, own := newProcess(40, 0)
 	own.rate, own.retries = 18, 20
 	p.run(20*time.Second, own)
 	p.crowd()
 	guests := &source{rate: 18, retries: 20, stuck: true}
-	for i := range 50 {
-		guests.stuck = i < 15
+	for i := range 100 {
+		if guests.stuck, p.capacity = i < 15, 40; i < 35 {
+			p.capacity = 20
+		}
 		if p.run(100*ms, own, guests); p.shards[0].Flooded() {
 			t.Fatalf("there is a flood after %d ms", 100*i)
 		}

@@ -12,7 +12,7 @@ import (
 const settledSeconds = 3
 
 // onsetSeconds are those at the start of a flood that the later waits leave out.
-const onsetSeconds = 2
+const onsetSeconds = 6
 
 // Completed counts the requests that were answered during a phase, whenever they
 // were scheduled.

@@ -53,14 +53,14 @@ func TestAFloodsAdmittedAttemptsAreTimedWithoutTheirBackoff(t *testing.T) {
 		{Class: Read, Wait: 510 * time.Millisecond, Backoff: 500 * time.Millisecond},
 		{Class: Read, Wait: Refused},
 		{Class: HomeWrite, Wait: 130 * time.Millisecond},
-		{Class: HomeWrite, Scheduled: 2 * time.Second, Wait: 8 * time.Millisecond},
+		{Class: HomeWrite, Scheduled: 6 * time.Second, Wait: 8 * time.Millisecond},
 	})
 	recorder.Close()
 	if err := recording.Merge(other); err != nil {
 		t.Fatal(err)
 	}
 	report := recording.Report()
-	if len(report.Failures) != 1 || !strings.Contains(report.Failures[0], "writes that phases[0] admitted") || !strings.Contains(report.Text(), "admitted: reads 10.0, writes 130.0; after its first 2 s, 0.0 and 8.0") {
+	if len(report.Failures) != 1 || !strings.Contains(report.Failures[0], "writes that phases[0] admitted") || !strings.Contains(report.Text(), "admitted: reads 10.0, writes 130.0; after its first 6 s, 0.0 and 8.0") {
 		t.Errorf("got %s", report.Text())
 	}
 }
