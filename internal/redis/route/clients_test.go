@@ -28,14 +28,16 @@ type client struct {
 	lag time.Duration
 	// upAt is when all that it has sent will have arrived. No node could wait for what one connection alone holds back.
 	upAt time.Duration
+	// onMoved, unless nil, is told of each redirect as it leaves its node, and again as it arrives.
+	onMoved func(l *link, arrived bool)
+	// tidy says that it never gives a WATCH up, and givesUp that it sends nothing again after a break.
+	tidy, givesUp bool
 	// idle says that it only reads now and then.
 	idle bool
 
 	// applied has the number of each key's latest write, and answered the transactions whose replies have left a node.
 	applied  map[string]int
 	answered map[string]bool
-	// passedOn says that its latest call came to another node than the leader.
-	passedOn bool
 }
 
 // A claim is a shard, or a slot that is kept apart from that.
@@ -45,12 +47,10 @@ type claim struct {
 }
 
 func (w *world) newClient(name string) *client {
-	c := &client{
+	return &client{
 		world: w, name: name, links: map[topology.NodeID]*link{}, own: w.anyNode(), layout: w.nodes[w.anyNode()].Layout(), turned: map[claim]topology.NodeID{},
 		applied: map[string]int{}, answered: map[string]bool{},
 	}
-	w.clients = append(w.clients, c)
-	return c
 }
 
 // apply runs SET key number, or SET key id watched version, and checks that it may.
@@ -117,6 +117,9 @@ func (l *link) send(done func([]reply), requests ...string) {
 			} else if refused {
 				l.client.seen[cause]++
 			}
+			if strings.HasPrefix(r.text, "-CROSSSLOT") && l.client.name == "ioredis" && !l.client.tidy && len(requests) == 1 {
+				l.client.fail("a WATCH that ioredis has given up stands in the way of %s", request)
+			}
 			if replies = append(replies, r); len(replies) == len(requests) {
 				done(replies)
 			}
@@ -130,11 +133,16 @@ func (l *link) send(done func([]reply), requests ...string) {
 }
 
 func (l *link) answer(r reply) {
-	r.from = l
+	moved := r.movedTo() != 0 && l.client.onMoved != nil
+	if r.from = l; moved {
+		l.client.onMoved(l, false)
+	}
 	l.carry(&l.downAt, func() {
 		if !l.broken {
 			next := l.awaited[0]
-			l.awaited = l.awaited[1:]
+			if l.awaited = l.awaited[1:]; moved {
+				l.client.onMoved(l, true)
+			}
 			next(r)
 		}
 	})
@@ -197,7 +205,7 @@ func (c *client) send(key string, done func(reply), requests ...string) {
 			c.fetchMap()
 		} else if last.text != brokenLink {
 			done(last)
-		} else if c.fetchMap(); c.name == "unknown" {
+		} else if c.fetchMap(); c.name == "unknown" || c.givesUp {
 			done(last)
 		} else {
 			c.own = c.anyNode()
@@ -280,10 +288,15 @@ func (c *client) checkOut(t *task, users ...string) {
 		if c.name == "unknown" && watch.from.broken && !watch.from.crashed { // which its caller is told of
 			continue
 		}
-		if c.chance(8) { // ioredis sends that to its one master
+		if !c.tidy && c.chance(8) { // ioredis sends that to its one master
 			c.linkTo(c.own).send(func([]reply) {}, "UNWATCH")
 		} else if !c.chance(4) || c.do(t, cart, "WATCH "+cart).text == "OK" {
-			c.do(t, balance, "MULTI", fmt.Sprint("SET ", balance, " ", number, " ", balance, " ", version), "EXEC")
+			ended := false
+			c.send(balance, func(reply) { ended = true }, "MULTI", fmt.Sprint("SET ", balance, " ", user, number, " ", balance, " ", version), "EXEC")
+			if c.name == "ioredis" && c.chance(2) { // another caller's, which keeps the transaction from being redirected
+				c.send(cart, func(reply) {}, "GET "+cart)
+			}
+			t.await(func() bool { return ended })
 		}
 	}
 }

@@ -83,7 +83,6 @@ type Conn struct {
 	readsOn bool
 	// Drains have covered the input up to drainedBytes.
 	drainedBytes uint64
-	marks        []mark
 	skipped      redirect.Skipped
 	epochs       redirect.Epochs
 
@@ -136,7 +135,7 @@ func (c *Conn) AwaitedByDrain() bool { return c.readBytes < c.drainedBytes }
 // what it would ask its host.
 func (c *Conn) BelongsHere(slot topology.Slot, now time.Duration, traits library.Traits) bool {
 	_, shard := c.node.shardLayout(slot)
-	return shard.PrimaryOf(slot).Node == c.node.Self && !c.awaitsOthers(slot, shard, now, traits) && now >= c.strictUntil &&
+	return shard.PrimaryOf(slot).Node == c.node.Self && !c.awaitsOthers(slot, shard.Turned, now, traits) && now >= c.strictUntil &&
 		c.sentTo == "" && !c.skipped.Has(c.begunBytes) && (!traits.Has(library.SendsUnawaited) || !c.node.redirects.HasCopy(slot))
 }
 

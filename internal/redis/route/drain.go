@@ -108,7 +108,6 @@ func (d *drain) followInput(s *Sight, lasted, now time.Duration, giveUp bool) bo
 	if d.heldUp {
 		d.bytes, d.heldUp = d.readBytes+uint64(unread), unread >= inbound.ReadBytes || d.readsOn || d.input.Stream
 		d.drainedBytes = d.bytes
-		d.noteDrain()
 	}
 	if d.finished || d.begunBytes >= d.bytes || !s.Running && (d.readBytes >= d.bytes || unread == 0) && d.input.Bytes()+len(d.input.Partial) == 0 {
 		return true
@@ -153,11 +152,11 @@ func (d *drain) search(limits resp.Limits) (bytes uint64) {
 	input, _ := d.inputBehind()
 	epoch := d.epochs.Of(d.begunBytes, d.ranBytes+uint64(len(input)))
 	note := func(slot topology.Slot) {
-		if !seen[slot] && !d.node.isPrimary(slot) {
+		if !seen[slot] && (!d.node.isPrimary(slot) || d.mayBeEarlier(slot)) {
 			seen[slot], d.holders = true, append(d.holders, redirect.Queued(slot, epoch))
 		}
 	}
-	if !d.node.Leads(d.slot) {
+	if !d.node.Leads(d.slot) || d.mayBeEarlier(d.slot) {
 		note(d.slot)
 	}
 	var words, keys [][]byte
@@ -171,27 +170,11 @@ func (d *drain) search(limits resp.Limits) (bytes uint64) {
 	}
 }
 
-// A mark says that a drain has covered the input up to some offset, under some layout.
-type mark struct {
-	bytes  uint64
-	layout *topology.Layout
-}
-
-func (c *Conn) noteDrain() {
-	layout := c.node.Region.Layout()
-	c.marks = slices.DeleteFunc(c.marks, func(m mark) bool { return m.bytes <= c.begunBytes || m.layout.Serial == layout.Serial })
-	c.marks = append(c.marks, mark{c.drainedBytes, layout})
-}
-
-// cameWhileAway reports whether a drain met the request in hand while its slot was another node's, or behind a
-// redirect. If the slot has come back, later drains leave that request out, though the other node may have later ones.
-func (c *Conn) cameWhileAway(slot topology.Slot) bool {
-	m, _ := c.moveOf(slot)
-	redirected := m != nil && c.host.Now()-m.at < c.node.Limits.FetchTime+c.node.Limits.MaxWaitTime
-	return redirected && c.begunBytes < c.drainedBytes || slices.ContainsFunc(c.marks, func(m mark) bool {
-		shard := &m.layout.Shards[c.node.Cluster.ShardOf(slot)]
-		return c.begunBytes < m.bytes && shard.PrimaryOf(slot).Node != c.node.Self && shard.Leader.Node != c.node.Self
-	})
+// mayBeEarlier reports whether a slot has come back to this node, and the connection has yet to wait for that turn. Its
+// requests may then have been sent before those at another node. Each waits for the other, until one is refused.
+func (c *Conn) mayBeEarlier(slot topology.Slot) bool {
+	_, shard := c.node.shardLayout(slot)
+	return c.waited[c.node.Cluster.ShardOf(slot)].isBack(shard) && c.awaitsOthers(slot, shard.Turned, c.host.Now(), c.host.Traits())
 }
 
 // Passed reports whether another node may have run requests that were sent after the one in hand. A nil Conn has had none.

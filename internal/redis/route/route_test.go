@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
-	"github.com/homestead-db/homestead/internal/base/wire"
+	"github.com/homestead-db/homestead/internal/lab/knownbug"
 )
 
 var (
@@ -19,15 +19,21 @@ var (
 	traced    = flag.String("follow", "", "print the layouts, and the requests that have this text")
 )
 
+func play(seed uint64, script func(*world)) *world {
+	w := newWorld(seed)
+	defer w.close()
+	w.run(4 * time.Second)
+	script(w)
+	return w
+}
+
 // sweep plays each seed, and requires that some things have happened in them all told.
-func sweep(t *testing.T, format wire.Version, play func(*world), required ...string) {
+func sweep(t *testing.T, script func(*world), required ...string) {
 	t.Parallel()
 	seen := map[string]int{}
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
-		w := newWorld(seed, format)
-		w.run(4 * time.Second)
-		play(w)
-		if w.close(); w.failure != nil {
+		w := play(seed, script)
+		if w.failure != nil {
 			t.Fatalf("seed %d, %v", seed, w.failure)
 		}
 		for what, n := range w.seen {
@@ -64,29 +70,25 @@ func (w *world) disturb(span time.Duration, faults ...func()) {
 }
 
 func (w *world) moveLead() {
-	if id := w.anyNode(); w.nodes[id].runs() && !w.nodes[id].drained && !w.holdsBack() {
-		w.leaders[w.random.IntN(shards)] = id
+	if id, shard := w.anyNode(), w.random.IntN(shards); w.nodes[id].runs() && !w.nodes[id].drained && w.mayMove(shard) {
+		w.leaders[shard], w.movedAt[shard] = id, w.now
 	}
 }
 
-// holdsBack reports whether some client's link is slow. That may have its requests for a shard's former primary and for
-// its present one. After a further move neither would wait for the other, and nobody could tell which came first.
-func (w *world) holdsBack() bool {
-	return slices.ContainsFunc(w.clients, func(c *client) bool { return c.lag > 0 || c.upAt > w.now+step })
-}
+func (w *world) mayMove(shard int) bool { return w.now-w.movedAt[shard] >= w.rest }
 
 // moveLeadsFrom leaves a node none.
 func (w *world) moveLeadsFrom(id topology.NodeID) {
 	for shard := range w.leaders {
 		for w.leaders[shard] == id {
-			w.leaders[shard] = w.anyNode()
+			w.leaders[shard], w.movedAt[shard] = w.anyNode(), w.now
 		}
 	}
 }
 
 func (w *world) emptyNode() {
-	if !w.holdsBack() {
-		w.moveLeadsFrom(w.anyNode())
+	if id := w.anyNode(); w.mayMove(0) && w.mayMove(1) && w.mayMove(2) {
+		w.moveLeadsFrom(id)
 	}
 }
 
@@ -104,20 +106,35 @@ func (w *world) slowCalls() {
 }
 
 func (w *world) allRun() bool {
-	return !slices.ContainsFunc(w.nodes[1:], func(n *node) bool { return !n.runs() })
+	return w.cut == nil && !slices.ContainsFunc(w.nodes[1:], func(n *node) bool { return !n.runs() })
 }
 
-// pause lasts long enough for a node to be taken for down, and not for it to refuse what has waited.
+// pause may have the node's clients give up on their connections meanwhile.
 func (w *world) pause() {
-	if w.allRun() {
-		n := w.nodes[w.anyNode()]
-		n.resumeAt = w.now + 950*step - w.upTo(500*step)
+	if n := w.nodes[w.anyNode()]; w.allRun() {
+		n.pausedAt, n.resumeAt = w.now, w.now+200*step+w.upTo(4*time.Second)
 		w.trace("node %d stands still for %v", n.Self, n.resumeAt-w.now)
+		for _, c := range n.conns {
+			if noticed := w.chance(2); w.chance(2) {
+				w.after(n.resumeAt-w.now-w.upTo(150*step), func() { c.link.cut(noticed) })
+			}
+		}
 	}
 }
 
-func (w *world) crash() {
-	if n := w.nodes[w.anyNode()]; w.allRun() {
+// cutNodes parts a node from another, or from all.
+func (w *world) cutNodes() {
+	if one, other := w.anyNode(), w.anyNode(); w.allRun() {
+		w.trace("node %d is cut off from node %d", one, other)
+		w.cut = func(from, to topology.NodeID) bool { return from == one && (to == other || one == other) }
+		w.after(w.upTo(6*time.Second), func() { w.cut = nil })
+	}
+}
+
+func (w *world) crash() { w.crashNode(w.nodes[w.anyNode()]) }
+
+func (w *world) crashNode(n *node) {
+	if w.allRun() && !n.dead {
 		n.dead = true
 		w.trace("node %d crashes", n.Self)
 		for _, c := range n.conns {
@@ -173,18 +190,115 @@ func (w *world) startCheckouts(names ...string) (clients []*client) {
 }
 
 func TestMovingLeadsReorderNoWrite(t *testing.T) {
-	sweep(t, wire.Newest, func(w *world) {
+	sweep(t, func(w *world) {
 		clients := w.startWriters("ioredis", "ioredis", "go-redis", "rueidis", "redis-py")
+		w.rest = 6 * time.Second // which no request outlasts
 		w.disturb(15*time.Second, w.moveLead, w.moveLead, w.emptyNode, w.slowLink(clients), w.slowCalls, clients[0].fetchMap, clients[2].fetchMap)
 	}, "MOVED for ioredis", "later ones have run before it")
 }
 
+// write sends a key's next write, and does not await it.
+func (c *client) write(key string, number *int) {
+	*number++
+	c.send(key, func(reply) {}, fmt.Sprint("SET ", key, " ", *number))
+}
+
+// passOn gives the first shard to the next node, and returns once all know.
+func (w *world) passOn() {
+	w.leaders[0] = w.leaders[0]%nodeCount + 1
+	w.run(300 * step)
+}
+
+func TestAMapThatIsAlreadyOutOfDateReordersNoWrite(t *testing.T) {
+	sweep(t, func(w *world) {
+		c, key, number := w.newClient("ioredis"), w.keyIn(0, 0), 0
+		c.write(key, &number)
+		w.run(time.Second)
+		w.passOn()
+		next := w.nodes[1].Layout()
+		w.passOn()
+		w.callTime = 200 * step
+		c.write(key, &number)
+		c.layout = next
+		c.write(key, &number)
+		w.run(3 * time.Second)
+	})
+}
+
+func TestALeadThatComesStraightBackReordersNoWrite(t *testing.T) {
+	sweep(t, func(w *world) {
+		c, key, number, first := w.newClient("ioredis"), w.keyIn(0, 0), 0, w.leaders[0]
+		c.write(key, &number)
+		w.run(time.Second)
+		w.passOn()
+		c.onMoved = func(l *link, arrived bool) {
+			if !arrived {
+				l.downAt = w.now + 20*step
+				c.write(key, &number)
+			} else {
+				w.after(step, func() { c.write(key, &number) })
+				w.after(w.upTo(100*step), func() { w.leaders[0], c.onMoved = first, nil })
+			}
+		}
+		c.send(key, func(reply) {}, "GET "+key)
+		w.run(8 * time.Second)
+	}, "MOVED for ioredis")
+}
+
+func TestLeadsThatMoveToAndFroReorderNoWrite(t *testing.T) {
+	knownbug.Expect(t, "leads-that-move-twice", func(t testing.TB) {
+		for seed := uint64(498); seed < 20_000; seed++ { // about one in 500 shows it
+			w := play(seed, func(w *world) {
+				c := w.startWriters("ioredis")[0]
+				w.callTime = 200 * step
+				for range 40 {
+					[]func(){w.emptyNode, w.moveLead, c.fetchMap}[w.random.IntN(3)]()
+					w.run(w.upTo(time.Second))
+				}
+			})
+			if w.failure != nil {
+				t.Fatalf("seed %d, %v", seed, w.failure)
+			}
+		}
+	})
+}
+
+// Each seed has one key and one move, and aims its faults at the redirects that follow.
+func TestARedirectedWriteRunsInItsPlaceOrNotAtAll(t *testing.T) {
+	sweep(t, func(w *world) {
+		c, old := w.newClient("ioredis"), w.nodes[w.leaders[0]]
+		w.spawn(nil, func(t *task) { c.writeUnawaited(t, w.keyIn(0, 0)) })
+		c.givesUp, c.onMoved = true, func(l *link, arrived bool) {
+			switch {
+			case !arrived && w.chance(3):
+				l.downAt = w.now + []time.Duration{20 * step, 100 * step, 12 * time.Second}[w.random.IntN(3)]
+			case arrived && w.chance(3):
+				c.upAt = w.now + 2*time.Second
+				w.after(1500*step, func() { w.crashNode(old) })
+			}
+		}
+		w.run(time.Second)
+		before := c.layout
+		w.moveLeadsFrom(old.Self)
+		w.disturb(20*time.Second, func() { // a map from a node that lags, between two runs
+			if !slices.ContainsFunc(slices.Collect(maps.Values(c.links)), func(l *link) bool { return !l.broken && len(l.awaited) > 0 }) {
+				c.layout, c.turned = before, map[claim]topology.NodeID{}
+			}
+		})
+	}, "later ones have run before it")
+}
+
 func TestMovingLeadsRefuseNothingAndAreFollowed(t *testing.T) {
-	sweep(t, wire.Newest, func(w *world) {
+	sweep(t, func(w *world) {
 		ioredis := w.startWriters("ioredis", "go-redis", "redis-py")[0]
 		w.startCheckouts("redis-py")
+		watcher := w.newClient("ioredis")
+		watcher.tidy = true
+		w.spawn(nil, func(t *task) { watcher.checkOut(t, w.keyIn(0, 200)) })
 		for range 4 {
 			w.moveLead()
+			w.run(50 * step)
+			watcher.fetchMap()
 			w.run(2 * time.Second)
 			ioredis.fetchMap() // or a redirect might meet the next move
 			w.run(time.Second)
@@ -205,7 +319,7 @@ func TestMovingLeadsRefuseNothingAndAreFollowed(t *testing.T) {
 }
 
 func TestADrainedNodeSendsAwayWhoeverWouldNotLeave(t *testing.T) {
-	sweep(t, wire.Newest, func(w *world) {
+	sweep(t, func(w *world) {
 		clients, n := w.startWriters("rueidis", "go-redis"), w.nodes[w.leaders[0]]
 		w.run(time.Second)
 		w.moveLeadsFrom(n.Self)
@@ -218,11 +332,20 @@ func TestADrainedNodeSendsAwayWhoeverWouldNotLeave(t *testing.T) {
 	}, "MOVED for rueidis")
 }
 
-func checkOutAmidFaults(w *world) {
-	clients := w.startCheckouts("ioredis", "ioredis", "redis-py", "unknown")
-	w.disturb(25*time.Second, w.moveLead, w.pause, w.crash, w.cutLink(clients), w.cutLink(clients), w.slowLink(clients), w.slowCalls, clients[0].fetchMap)
+func TestCallersThatShareIoredisKeepTheirWatches(t *testing.T) {
+	sweep(t, func(w *world) {
+		c := w.newClient("ioredis")
+		c.tidy = true
+		for i := range 3 {
+			w.spawn(nil, func(t *task) { c.checkOut(t, w.keyIn(0, i)) })
+		}
+		w.run(10 * time.Second)
+	}, "came without a WATCH")
 }
 
 func TestNoTransactionRunsWithoutItsWatch(t *testing.T) {
-	sweep(t, wire.Newest, checkOutAmidFaults, "transaction", "came without a WATCH", "may have had an earlier WATCH")
+	sweep(t, func(w *world) {
+		clients := w.startCheckouts("ioredis", "ioredis", "redis-py", "unknown")
+		w.disturb(25*time.Second, w.moveLead, w.pause, w.crash, w.cutNodes, w.cutLink(clients), w.cutLink(clients), w.slowLink(clients), w.slowCalls, clients[0].fetchMap)
+	}, "transaction", "came without a WATCH", "may have had an earlier WATCH")
 }

@@ -112,6 +112,9 @@ func (c *conn) execute(words [][]byte) {
 	keys := spec.Keys(words, nil)
 	err := c.routing.Route(spec, words, keys)
 	c.trace("node %d routes %s of %s: %v", c.node.Self, words, c.link.client.name, err)
+	if c.tx != nil && c.late() {
+		c.tx.Obstacle = txn.Error(txn.TryAgain + "the node has stood still")
+	}
 	_, moved := errors.AsType[route.Redirection](err)
 	switch queues := c.tx.InMulti() && spec.Name != "exec"; {
 	case queues && err == nil:
@@ -139,6 +142,11 @@ func (c *conn) execute(words [][]byte) {
 	}
 	c.routing.Follow()
 	c.guard.Follow(spec)
+}
+
+// late reports whether the request in hand may have waited through a long pause.
+func (c *conn) late() bool {
+	return c.node.resumeAt-c.node.pausedAt > time.Second && c.now-c.node.resumeAt < 10*step
 }
 
 func (c *conn) begin() bool {
@@ -227,7 +235,7 @@ func (c *conn) submit(key []byte, replyTime time.Duration, effect func() string)
 		p.text, p.ready = "-"+txn.TryAgain+route.CauseSkipped, true
 		return p
 	}
-	if c.link.client.passedOn = c.leaders[c.cluster.ShardOf(p.slot)] != c.node.Self; c.link.client.passedOn {
+	if c.leaders[c.cluster.ShardOf(p.slot)] != c.node.Self {
 		delay = c.upTo(c.callTime)
 	}
 	p.isCall, c.lastCallAt[p.slot] = true, max(c.lastCallAt[p.slot], c.now+delay)
@@ -302,7 +310,7 @@ func (c *conn) OpensInput() bool                   { return c.ran == 1 }
 func (c *conn) Behind() []byte                     { return c.behind }
 func (c *conn) HungUp() bool                       { return c.hungUp }
 func (c *conn) Departed() bool                     { return c.hungUp }
-func (c *conn) Unheard() bool                      { return c.hungUp }
+func (c *conn) Unheard() bool                      { return c.hungUp || c.late() }
 func (*conn) Stopping() bool                       { return false }
 func (*conn) Wake()                                {}
 func (c *conn) AwaitCalls()                        { c.await(func() bool { return c.Calls() == 0 }) }

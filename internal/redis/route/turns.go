@@ -16,10 +16,16 @@ import (
 // A turnWait says how far a connection has waited for a shard's former primary.
 type turnWait struct {
 	turn uint64
+	// back says that it has waited for an earlier turn too.
+	back bool
 	// againUntil is set while the client may have been turned for only one slot, and be fetching the map that turns the rest.
 	againUntil time.Duration
 	// report is set if a request has given up on it. The next one goes on waiting, or a silent node would have all refused.
 	report *drainReport
+}
+
+func (w turnWait) isBack(shard *topology.ShardLayout) bool {
+	return w.back || w.turn != 0 && w.turn < shard.Turned
 }
 
 // A drainReport is nil until the other nodes have drained.
@@ -95,13 +101,12 @@ func (c *Conn) letOthersPass(slot topology.Slot, words [][]byte) error {
 	// A leader may be the last to hear that it has become the primary.
 	primary := shard.PrimaryOf(slot).Node == c.node.Self
 	early := !primary && shard.Leader.Node == c.node.Self
-	if c.resent == 0 && (primary || early) && c.cameWhileAway(slot) {
-		return errSkipped
+	// The client may also have been turned here while this node was the primary, though it is no longer.
+	id, turn := c.node.Cluster.ShardOf(slot), shard.Turned
+	if !primary {
+		turn = shard.Gained
 	}
-	// The client may also have been turned here by a map that is already out of date.
-	id := c.node.Cluster.ShardOf(slot)
-	late := !primary && c.waited[id].turn < shard.Gained
-	if c.resent != 0 || !early && !late && (!primary || !c.awaitsOthers(slot, shard, c.host.Now(), c.host.Traits())) {
+	if c.resent != 0 || !early && (!primary && turn == 0 || !c.awaitsOthers(slot, turn, c.host.Now(), c.host.Traits())) {
 		return nil
 	}
 	if c.waited == nil {
@@ -118,20 +123,20 @@ func (c *Conn) letOthersPass(slot topology.Slot, words [][]byte) error {
 	default:
 		c.awaitDrains(nil)
 		if c.undrained != nil && primary {
-			c.waited[id] = turnWait{turn: shard.Turned, report: c.undrained}
+			c.waited[id] = turnWait{turn: shard.Turned, back: w.isBack(shard), report: c.undrained}
 		}
 	}
 	if err := c.awaitEarlier(slot, words); err != nil || c.resent != 0 {
 		return err
 	}
 	if old := c.waited[id]; primary && (old.turn < shard.Turned || old.report != nil) {
-		w := turnWait{turn: shard.Turned}
+		w := turnWait{turn: shard.Turned, back: old.isBack(shard)}
 		if c.drained.Redirecting {
 			w.againUntil = c.host.Now() + c.node.Limits.FetchTime
 		}
 		c.waited[id] = w
-	} else if late {
-		c.waited[id] = turnWait{turn: shard.Gained}
+	} else if !primary && (old.turn < turn || old.report != nil) {
+		c.waited[id] = turnWait{turn: turn}
 	}
 	return nil
 }
@@ -246,12 +251,12 @@ func (c *Conn) leavePlace() {
 	c.resent = 0
 }
 
-// awaitsOthers reports whether the client may have sent a slot's earlier requests to another node, and not awaited them.
-func (c *Conn) awaitsOthers(slot topology.Slot, shard *topology.ShardLayout, now time.Duration, traits library.Traits) bool {
+// awaitsOthers reports whether the client may have sent a slot's earlier requests to another node before some turn, and not awaited them.
+func (c *Conn) awaitsOthers(slot topology.Slot, turn uint64, now time.Duration, traits library.Traits) bool {
 	if !traits.Has(library.SendsUnawaited) {
 		return false
 	}
 	w := c.waited[c.node.Cluster.ShardOf(slot)]
-	return w.turn < shard.Turned || w.report != nil || now < w.againUntil || c.node.redirects.Expects(slot) ||
+	return w.turn < turn || w.report != nil || now < w.againUntil || c.node.redirects.Expects(slot) ||
 		slices.ContainsFunc(c.drained.Redirects, func(e topology.Redirect) bool { return e.Slot == slot && redirect.KeepsPlace(e) })
 }

@@ -24,15 +24,18 @@ type world struct {
 	random  *rand.Rand
 	now     time.Duration
 	cluster *topology.Cluster
-	format  wire.Version
 	nodes   []*node // by id, from 1
 	leaders [shards]topology.NodeID
-	clients []*client
+	// A lead has a rest after each move.
+	movedAt [shards]time.Duration
+	rest    time.Duration
 	tasks   []*task
 	events  map[time.Duration][]func()
 
 	// callTime is the most that a call takes to reach another node's shard.
 	callTime time.Duration
+	// cut, unless nil, says which links between nodes carry nothing.
+	cut      func(from, to topology.NodeID) bool
 	versions map[string]int
 	// seen counts what has happened, by name.
 	seen    map[string]int
@@ -46,9 +49,9 @@ const (
 	writeTime = 60 * time.Millisecond
 )
 
-func newWorld(seed uint64, format wire.Version) *world {
+func newWorld(seed uint64) *world {
 	w := &world{
-		random: rand.New(rand.NewPCG(seed, 0)), now: time.Hour, format: format, cluster: &topology.Cluster{Regions: []string{"west", "east"}, Shards: shards},
+		random: rand.New(rand.NewPCG(seed, 0)), now: time.Hour, cluster: &topology.Cluster{Regions: []string{"west", "east"}, Shards: shards},
 		events: map[time.Duration][]func(){}, callTime: 5 * step, versions: map[string]int{}, seen: map[string]int{},
 	}
 	for i := range 2 * nodeCount {
@@ -171,16 +174,16 @@ type node struct {
 	directory *directory.Directory
 	conns     []*conn
 	inbox     []func()
-	// It stands still until resumeAt.
-	resumeAt      time.Duration
-	dead, drained bool
+	// It stands still from pausedAt until resumeAt.
+	pausedAt, resumeAt time.Duration
+	dead, drained      bool
 	// task is the one that runs in the background just now.
 	task *task
 }
 
 func (w *world) start(id topology.NodeID) {
 	n, format := &node{world: w}, new(wire.Format)
-	format.Raise(w.format)
+	format.Raise(wire.Newest)
 	n.directory = directory.New(directory.Config{
 		Cluster: w.cluster, Self: w.cluster.Nodes[id-1], Format: format, Env: n, LostAfter: time.Hour, Logger: slog.New(slog.DiscardHandler),
 	})
@@ -235,7 +238,7 @@ func (*node) Submit(*call.Call)    {}
 func (*node) Replanned()           {}
 
 func (n *node) Send(to topology.NodeID, message wire.Value) {
-	if to <= nodeCount {
+	if to <= nodeCount && (n.cut == nil || !n.cut(n.Self, to) && !n.cut(to, n.Self)) {
 		n.after(n.upTo(3*step), func() {
 			receiver := n.nodes[to]
 			receiver.inbox = append(receiver.inbox, func() { receiver.directory.Receive(n.Self, message) })
@@ -277,6 +280,7 @@ func (n clients) Drain() topology.Drained {
 	}
 	for t, began := n.task, n.now; ; t.sleep(route.DrainInterval) {
 		if report, over := n.Poll(&drain, began, n.now); over {
+			n.trace("node %d has drained since %v: %v", n.Self, began-time.Hour, strings.NewReplacer("{", "(", "}", ")").Replace(fmt.Sprint(report.Redirects)))
 			return report
 		}
 	}

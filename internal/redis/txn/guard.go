@@ -65,8 +65,9 @@ type Guard struct {
 	Routed, Gateway bool
 
 	// id is that of the WATCH in the ledger, for as long as tx lasts.
-	id uint64
-	tx *Transaction
+	id    uint64
+	tx    *Transaction
+	first uint64 // see watches.Watch
 	// heardAt is when a request last came while there was one.
 	heardAt atomic.Int64
 	// surveys were asked for when surveyedBytes of the input had come, and so serve every transaction in them.
@@ -76,8 +77,14 @@ type Guard struct {
 	warnedAt map[topology.Slot]time.Duration
 	// transacted says that it has had an EXEC, which would have ended any WATCH that its client had brought along.
 	transacted bool
-	// displaced has the key of each WATCH that another slot's transaction has ended, oldest first.
-	displaced []watches.Key
+	// displaced has each WATCH that another slot's transaction has ended, oldest first.
+	displaced []displaced
+}
+
+// A displaced WATCH has its Key and First.
+type displaced struct {
+	key   watches.Key
+	first uint64
 }
 
 // maxDisplaced is far more than the transactions that callers can usefully interleave on one connection.
@@ -100,8 +107,8 @@ func (g *Guard) Obstruct(why error) {
 // Watch precedes the capture of a WATCH's versions, outside MULTI. One function opens a transaction, unless the node is
 // closing, and the other counts the keys toward its limits.
 func (g *Guard) Watch(keys [][]byte, begin func() bool, reserve func([][]byte) error) error {
-	displaces := !g.AbandonsFor(keys) && g.Displaces(partition.Of(keys[0]))
 	leftOver := g.AbandonsFor(keys) && g.Host.Transaction().WatchedAcross()
+	displaces := (leftOver || !g.AbandonsFor(keys)) && g.Displaces(partition.Of(keys[0]))
 	if displaces || g.AbandonsFor(keys) {
 		g.Host.SetTransaction(nil)
 	}
@@ -118,8 +125,12 @@ func (g *Guard) Watch(keys [][]byte, begin func() bool, reserve func([][]byte) e
 	if tx.Join(keys) {
 		err = reserve(keys)
 	}
-	if err == nil {
-		err = g.announce(tx, keys)
+	if err == nil && g.id != 0 && g.tx == tx {
+		return nil
+	} else if err == nil {
+		if err = g.announce(tx, keys); err != nil { // so that the next is not taken for told
+			g.Ledger.End(g.Keep())
+		}
 	}
 	if err != nil {
 		tx.Obstacle = err
@@ -160,7 +171,7 @@ func (g *Guard) watchKey(name []byte) watches.Key {
 
 // announce precedes the reply to a WATCH.
 func (g *Guard) announce(tx *Transaction, keys [][]byte) error {
-	if g.end(); !g.mayPart() || g.id != 0 {
+	if g.end(); !g.mayPart() {
 		return nil
 	}
 	key, first := g.watchKey(tx.Partition), redirect.Digest(keys)|1
@@ -174,8 +185,10 @@ func (g *Guard) announce(tx *Transaction, keys [][]byte) error {
 		watch.Quiet = func() time.Duration { return g.Host.Clock() - time.Duration(g.heardAt.Load()) }
 	}
 	g.id, g.tx = g.Ledger.Open(watch), tx
-	g.takeDisplaced(key)
-	if tx.Astray = false; g.id == 0 {
+	if earlier, found := g.takeDisplaced(key); found && earlier != first {
+		tx.Obstacle = errHalfParted
+	}
+	if g.first, tx.Astray = first, false; g.id == 0 {
 		return errManyWatches
 	}
 	request := watches.Request{Slot: watch.Slot, Watch: g.id}
@@ -291,7 +304,7 @@ func (g *Guard) wentAstray() bool {
 // up. ioredis sends UNWATCH to any node.
 func (g *Guard) MayBeLeftOver(name []byte) bool {
 	tx := g.Host.Transaction()
-	return g.Routed && g.has(library.ForgetsWatches) && tx != nil && tx.Guarded() && partition.Slot(tx.Partition) != partition.Slot(name)
+	return g.Routed && g.has(library.ForgetsWatches) && tx != nil && tx.Watching() && partition.Slot(tx.Partition) != partition.Slot(name)
 }
 
 // Displaces is MayBeLeftOver for a request that ends that WATCH. It may be another caller's, whose transaction must then be refused.
@@ -301,16 +314,17 @@ func (g *Guard) Displaces(name []byte) bool {
 	}
 	key := g.watchKey(g.Host.Transaction().Partition)
 	g.takeDisplaced(key)
-	g.displaced = append(g.displaced[max(0, len(g.displaced)+1-maxDisplaced):], key)
+	g.displaced = append(g.displaced[max(0, len(g.displaced)+1-maxDisplaced):], displaced{key, g.first})
 	return true
 }
 
-func (g *Guard) takeDisplaced(key watches.Key) (found bool) {
-	i := slices.Index(g.displaced, key)
+func (g *Guard) takeDisplaced(key watches.Key) (first uint64, found bool) {
+	i := slices.IndexFunc(g.displaced, func(d displaced) bool { return d.key == key })
 	if i >= 0 {
+		first = g.displaced[i].first
 		g.displaced = slices.Delete(g.displaced, i, i+1)
 	}
-	return i >= 0
+	return first, i >= 0
 }
 
 // Seek precedes a transaction, and returns an error if that may have been parted from its WATCH.
@@ -320,7 +334,7 @@ func (g *Guard) Seek(tx *Transaction) (err error) {
 		return nil
 	}
 	key := g.watchKey(tx.Partition)
-	if g.takeDisplaced(key) {
+	if _, found := g.takeDisplaced(key); found {
 		return errParted
 	}
 	var report *watches.Report
