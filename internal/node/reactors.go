@@ -21,6 +21,10 @@ const balanceInterval = 25 * time.Millisecond
 // take, but within mostPatience. A wait below leastPatience would save no wake-up.
 const patiencePerCore, leastPatience, mostPatience = 5 * time.Millisecond, 300 * time.Microsecond, time.Millisecond
 
+// Each look at the clients also costs a frame to each leader, and one back, if requests are passed on. So the wait
+// grows by patiencePerPassedWrite for each such write a second, up to mostPassingPatience in all.
+const patiencePerPassedWrite, mostPassingPatience = 750 * time.Nanosecond, 2 * time.Millisecond
+
 // fullMachine is the share of its processors' time from which a machine has no room for another thread.
 const fullMachine = 0.88
 
@@ -38,6 +42,8 @@ type reactors struct {
 	started [host.MaxParts]atomic.Pointer[reactor]
 	inUse   atomic.Int64
 	busiest atomic.Int64 // the time at work of whichever was busiest
+	// passedWrites counts those for other nodes' shards, since the last balance.
+	passedWrites atomic.Int64
 
 	// These belong to the loop.
 	balancer   *apportion.Balancer
@@ -75,8 +81,9 @@ func (n *node) startBalancing() {
 
 func (n *node) balance(now time.Duration) {
 	r := &n.reactors
+	passedWrites := float64(r.passedWrites.Swap(0)) / (now - r.measuredAt).Seconds()
 	loads := n.measureLoads(now)
-	n.coalesce(loads[1 : 1+n.config.Cluster.MaxShards()])
+	n.coalesce(loads[1:1+n.config.Cluster.MaxShards()], passedWrites)
 	for shard := range topology.Shard(n.config.Cluster.MaxShards()) {
 		// Leaders share most frames. Followers are best beside the peers and the log, which are all that they wait for.
 		r.balancer.Link(1+int(shard), loads[1+shard] > 0 && n.host.Leads(shard))
@@ -99,22 +106,31 @@ func (n *node) balance(now time.Duration) {
 	n.loop.post(host.Exclusive(func() { n.moveJobs(owners) }))
 }
 
-// coalesce trades a fraction of a millisecond for fewer wake-ups. Reads may wait about as long for a
+// coalesce trades a millisecond or so for fewer wake-ups. Reads may wait about as long for a
 // round's turns anyway. On a quieter node, a client that awaits each reply would be several times slower.
-func (n *node) coalesce(shardLoads []float64) {
-	var patience time.Duration
-	for _, load := range shardLoads {
-		patience += time.Duration(load * float64(patiencePerCore))
+func (n *node) coalesce(shardLoads []float64, passedWrites float64) {
+	var load float64
+	for _, l := range shardLoads {
+		load += l
 	}
 	if shuffled {
-		patience = max(patience, leastPatience)
+		load = max(load, float64(leastPatience+1)/float64(patiencePerCore))
 	}
-	if patience < leastPatience || !n.host.KeepsBeats() {
-		patience = 0
+	if !n.host.KeepsBeats() {
+		load = 0
 	}
 	for _, reactor := range n.reactors.all {
-		reactor.Coalesce(min(patience, mostPatience))
+		reactor.Coalesce(patienceFor(load, passedWrites))
 	}
+}
+
+// patienceFor takes the cores that go to shards which keep beats, and the writes a second that are passed on.
+func patienceFor(shardLoad, passedWrites float64) time.Duration {
+	patience := min(time.Duration(shardLoad*float64(patiencePerCore)), mostPatience) + time.Duration(passedWrites*float64(patiencePerPassedWrite))
+	if patience < leastPatience {
+		return 0
+	}
+	return min(patience, mostPassingPatience)
 }
 
 // measureLoads returns the share of a reactor's time that each job has taken since the last call.
