@@ -25,8 +25,7 @@ type backlog struct {
 
 	mu      sync.Mutex // guards these; taken after applying, and before the bank's lock
 	open    writeBatch
-	headers []byte       // scratch
-	filed   []filedWrite // likewise
+	headers []byte // scratch
 
 	applying sync.Mutex // guards the rest, and is held for one step at a time
 	sealed   writeBatch
@@ -50,12 +49,6 @@ type queuedWrite struct {
 	at    uint64 // a table.Ref, or else a chunk above an offset
 	order uint32 // its slot, counted from the bank's first, above some bits of the hash
 	bytes uint32 // that it takes there
-}
-
-// A filedWrite is a record that is yet to be copied to the heap, for one of a batch's writes.
-type filedWrite struct {
-	record record
-	write  int
 }
 
 func (w *queuedWrite) space() Space { return Space(table.Name{Hash: w.hash}.Space()) }
@@ -135,7 +128,6 @@ func (b *writeBatch) reset() {
 // Defer is ApplyCounted for a bank that expects no reads. It leaves most of the work to ApplyBacklog. Beyond
 // mostBytes of backlog it does its share of that too, so that no reader ever has long to wait.
 func (sh *Bank) Defer(effects []byte, change keycount.Count, mostBytes int64) error {
-	sh.backlog.expectRoom(len(effects))
 	if err := sh.admit(effects); err != nil {
 		return err
 	}
@@ -145,18 +137,6 @@ func (sh *Bank) Defer(effects []byte, change keycount.Count, mostBytes int64) er
 	}
 	sh.countKeys(change)
 	return nil
-}
-
-// expectRoom starts loading the memory that some effects will be copied to, as the stores would otherwise wait for it one by one.
-func (b *backlog) expectRoom(effectsBytes int) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	room := b.open.writes[len(b.open.writes):cap(b.open.writes)]
-	prefetch.SpanOfSlice(room[:min(len(room), 1+effectsBytes/leastQueuedBytes)]).Now()
-	if b.open.filling < len(b.open.chunks) {
-		chunk := b.open.chunks[b.open.filling]
-		prefetch.SpanOfSlice(chunk[len(chunk):min(cap(chunk), len(chunk)+effectsBytes/2)]).Now()
-	}
 }
 
 // enqueue returns how many writes it has added. Nobody can apply those before it has applied the headers.
@@ -183,23 +163,16 @@ func (sh *Bank) enqueue(effects []byte) (writes int) {
 			}
 			w := queuedWrite{hash: budget.name(space, r[name+1:value]).Hash, bytes: uint32(len(r))}
 			if w.order = uint32(number-sh.bounds.First)<<hashBits | uint32(w.hash>>(64-hashBits)); space.filed() {
-				b.filed = append(b.filed, filedWrite{r, len(open.writes)})
-				sh.applier.account.blocks.Expect(budget.heap, &sh.applier.batch, len(r), patchAheadBytes)
-				sh.applier.batch.Load()
+				ref := budget.heap.Store(&sh.applier.account.blocks, r)
+				w.at, w.bytes = uint64(ref), uint32(budget.heap.Size(ref))
 			} else {
 				w.at = open.keep(r)
 			}
 			open.writes = append(open.writes, w)
-			recordBytes += len(r)
-			boundBytes += max(len(r), r.appliedBytes(value), leastQueuedBytes)
+			recordBytes += int(w.bytes)
+			boundBytes += max(int(w.bytes), r.appliedBytes(value), leastQueuedBytes)
 		}
 	}
-	for _, f := range b.filed {
-		w := &open.writes[f.write]
-		w.at, w.bytes = uint64(budget.heap.Store(&sh.applier.account.blocks, f.record)), uint32(table.SizeFor(len(f.record)))
-	}
-	clear(b.filed)
-	b.filed = b.filed[:0]
 	open.recordBytes, open.boundBytes = open.recordBytes+int64(recordBytes), open.boundBytes+int64(boundBytes)
 	sh.count(dirtyClass, int64(recordBytes))
 	if b.bytes.Add(int64(boundBytes)); len(b.headers) > 0 {

@@ -159,14 +159,6 @@ func (h *Heap) Size(ref Ref) int {
 	return len(block)
 }
 
-// SizeFor returns the Size of a record of some length.
-func SizeFor(recordBytes int) int {
-	if recordBytes > MaxRecordBytes {
-		return minBlockBytes + recordBytes
-	}
-	return int(blockBytes[classFor(recordBytes)])
-}
-
 // UsedBytes returns the size of the blocks that have been taken, and not given back.
 func (h *Heap) UsedBytes() (bytes int64) {
 	for i := range h.bins {
