@@ -115,11 +115,8 @@ type Room struct {
 // Buffer returns one that uses the room for as long as programs fit.
 func (r *Room) Buffer() Buffer { return Buffer{r.text[:0], r.words[:0], r.commands[:0]} }
 
-// Expect starts loading the memory that a typical copy will take.
-func (b *Buffer) Expect() {
-	const typicalBytes = 320
-	prefetch.SpanOfSlice(b.text[:min(cap(b.text), typicalBytes)]).Now()
-}
+// Expect starts loading the memory for a copy of some size.
+func (b *Buffer) Expect(bytes int) { prefetch.SpanOfSlice(b.text[:min(cap(b.text), bytes)]).Now() }
 
 // Copy returns a copy of p, which lasts until the next.
 func (b *Buffer) Copy(p *Program) Program {
