@@ -33,7 +33,6 @@ type reactor struct {
 	// nextBeat returns when writes that arrive now would be proposed, or zero for at once.
 	nextBeat func() time.Duration
 	beatAt   time.Duration
-	earlyAt  time.Duration // when waiting input is read for the first time
 }
 
 func newReactor(loop *poll.Loop, now func() time.Duration, passTimes *tally.Histogram) *reactor {
@@ -60,10 +59,6 @@ func (r *reactor) pass() {
 	if r.clients != nil {
 		if r.beatAt != 0 && r.now() >= r.beatAt-beatMargin {
 			r.clients.RunLate()
-		} else if r.earlyAt != 0 && r.now() >= r.earlyAt {
-			r.earlyAt = 0
-			r.clients.RunLate()
-			r.due.Store(true)
 		}
 		r.clients.Work()
 	}
@@ -72,12 +67,7 @@ func (r *reactor) pass() {
 	}
 	wait := min(r.advance()-r.now(), longestSleep)
 	if r.nextBeat != nil {
-		if beatAt := r.nextBeat(); beatAt != r.beatAt {
-			r.beatAt, r.earlyAt = beatAt, max(0, beatAt-time.Millisecond)
-		}
-		if r.earlyAt != 0 {
-			wait = min(wait, r.earlyAt+400*time.Microsecond-r.now())
-		}
+		r.beatAt = r.nextBeat()
 		r.clients.Hold(r.beatAt != 0)
 	}
 	if r.afterTurn != nil {
