@@ -145,6 +145,7 @@ This index is generated from the files' titles, by `go test ./test/manual -updat
 ## Measurements
 
 - [The baseline, timed against later versions](measurements/baseline.md)
+- [What a request costs between its socket and the log](measurements/cost-of-a-request.md)
 - [What a write and a round cost](measurements/cost-of-a-write.md)
 - [What the fixes cost](measurements/cost-of-the-fixes.md)
 - [Figures of v0.4.0 to v0.8.0](measurements/earlier-releases.md)
@@ -332,6 +333,7 @@ This index is generated from the files' titles, by `go test ./test/manual -updat
 - [A restart reorders iovalkey's unawaited writes](bugs/clients/iovalkey-reorders-at-a-restart.md)
 - [A refused `EVAL_RO` without keys could be sent again out of order](bugs/clients/keyless-script-is-resent-by-rueidis.md)
 - [Requests behind a `WATCH` and its `EXEC` were answered late](bugs/clients/late-behind-a-watch.md)
+- [Unawaited writes changed places when a lead moved twice](bugs/clients/leads-that-move-twice.md)
 - [A gateway that had reached no node blamed missing folders](bugs/clients/lone-gateway-blames-folders.md)
 - [The first write of a long pipeline landed behind its last](bugs/clients/long-pipeline-forgets-its-redirect.md)
 - [A long go-redis pipeline ran up to four times](bugs/clients/long-pipeline-runs-again.md)
@@ -371,6 +373,7 @@ This index is generated from the files' titles, by `go test ./test/manual -updat
 - [A `WATCH` of a missing key failed sooner than the manual says](bugs/clients/watch-forgotten-early.md)
 - [A transaction committed after its `WATCH` had given an error](bugs/clients/watch-inside-multi.md)
 - [`WATCH` of a missing key missed it being created and deleted](bugs/clients/watch-of-missing-key.md)
+- [Five more ways to lose a `WATCH`](bugs/clients/watches-that-seeds-unguarded.md)
 - [What libraries do that no server can prevent](bugs/clients/what-libraries-do-after-a-crash.md)
 - [Withheld bytes could leave behind a later reply](bugs/clients/withheld-bytes-lose-their-place.md)
 

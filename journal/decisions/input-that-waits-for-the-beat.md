@@ -22,6 +22,16 @@ Nothing that a connection sends behind a write can be answered before that write
 | Admitting a write | 3,740 | 3,140 |
 | Loading ahead and running it | 9,610 | 7,410 |
 
+One run of the burst then switched between three settings every 3 s. These are means of ten seconds each.
+
+| | Cores | Write p50, ms (median) | Write p99, ms | Read p99, ms (median) |
+|---|--:|--:|--:|--:|
+| Input is read at once | 10.9 | 69.4 | 84.0 | 7.8 |
+| **At the beat** | 10.5 | 69.0 | 83.8 | 7.8 |
+| Also 0.6 ms before it ("Read waiting input ahead of the beat too", bf21d12d) | 10.6 | 69.2 | 82.6 | 7.7 |
+
+The third was meant to let the proposal leave sooner. Single seconds ranged from 79 to 98 ms, so it showed no gain, and was taken out.
+
 ## What it costs
 
 - The beat begins later, by the time that its writes take to run. The median write did not change.
