@@ -39,6 +39,7 @@ type Patience uint8
 // The degrees of patience, from the least.
 const (
 	Prompt    Patience = iota
+	UntilSync          // has begun, in the same turn
 	UntilBeat          // which may be the one that has just come
 	PastBeat           // and so until the one after
 )
@@ -62,6 +63,10 @@ func PatienceOf(message wire.Value) Patience {
 		}
 	case *relay.Visit:
 		return UntilBeat
+	case *lane.Batch:
+		if !m.Urgent && !m.Early {
+			return UntilSync
+		}
 	}
 	return Prompt
 }

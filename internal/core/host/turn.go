@@ -46,7 +46,7 @@ func (h *Host) Advance() (next time.Duration) {
 	if !steady {
 		return now + tickInterval // but the other parts' turns will end sooner
 	}
-	if h.noteLateness(now); now >= h.first.tickAt {
+	if h.noteLateness(now); h.first.ticksFirst(now) {
 		h.tick(now)
 	}
 	if !h.founded() {
@@ -72,7 +72,7 @@ func (h *Host) tick(now time.Duration) {
 
 func (p *Part) advance(now time.Duration) (next time.Duration) {
 	p.collectMail()
-	if p.turnEnd = now + turnTime; now >= p.tickAt {
+	if p.turnEnd = now + turnTime; p.ticksFirst(now) {
 		p.tick(now)
 	}
 	p.beginRound(now)
@@ -83,13 +83,18 @@ func (p *Part) advance(now time.Duration) (next time.Duration) {
 	}
 	patience := p.round.ends(now)
 	p.round.pass(now, now+p.grid.ahead)
-	// Frames go first: the neighbours' syncs are waiting for them. Applying waits for the node's own to begin.
-	p.outbox.flush(patience)
-	log := &p.host.log
-	next, mustering := log.syncIfDue(now)
+	next, mustering := p.dispatch(patience, now)
+	if now >= p.tickAt && !mustering {
+		if p == p.host.first {
+			p.host.tick(now)
+		}
+		p.tick(now)
+		p.work(false, turnTime, now)
+		next, mustering = p.dispatch(p.round.ends(now), now)
+	}
 	if len(p.behind) > 0 && !mustering {
 		p.catchUp(now)
-		next, mustering = log.syncIfDue(now)
+		next, mustering = p.dispatch(p.round.ends(now), now)
 	}
 	next = min(next, p.hedge(now), p.round.proposeAt(p.urgency, now))
 
@@ -105,6 +110,21 @@ func (p *Part) advance(now time.Duration) (next time.Duration) {
 	}
 	p.dueAt = max(now, next)
 	return p.dueAt
+}
+
+// dispatch sends the frames that the neighbours' syncs are waiting for, starts the node's own if that is due, and
+// then sends the rest. It answers as syncIfDue does. Ticks and applying wait for that sync to begin.
+func (p *Part) dispatch(patience cell.Patience, now time.Duration) (next time.Duration, mustering bool) {
+	p.outbox.flush(cell.Prompt)
+	next, mustering = p.host.log.syncIfDue(now)
+	p.outbox.flush(patience)
+	return next, mustering
+}
+
+// ticksFirst reports whether a turn begins with a tick. A busy node's would hold up a round, and with its beacons and
+// their batches for as long as a sync takes. So it comes after the turn's frames, unless it is long overdue.
+func (p *Part) ticksFirst(now time.Duration) bool {
+	return now >= p.tickAt && (!p.round.busy(now) || now >= p.tickAt+minWidth)
 }
 
 func (p *Part) tick(now time.Duration) {
@@ -236,7 +256,6 @@ func (p *Part) catchUp(now time.Duration) {
 	p.turnEnd = now
 	p.work(true, min(max(p.host.env.Now()-now, leastApplyTime), turnTime), now)
 	p.runnable, p.spare = append(pressed, p.runnable...), p.runnable[:0]
-	p.outbox.flush(p.round.ends(now))
 }
 
 // hedge runs the shards whose commits are overdue, and returns when the next will be.
