@@ -115,7 +115,11 @@ func (p *Part) advance(now time.Duration) (next time.Duration) {
 // dispatch sends the frames that the neighbours' syncs are waiting for, starts the node's own if that is due, and
 // then sends the rest. It answers as syncIfDue does. Ticks and applying wait for that sync to begin.
 func (p *Part) dispatch(patience cell.Patience, now time.Duration) (next time.Duration, mustering bool) {
-	p.outbox.flush(cell.Prompt)
+	if p.round.busy(now) {
+		p.outbox.flush(cell.Prompt)
+	} else { // the rest is too little to delay a sync
+		p.outbox.flush(patience)
+	}
 	next, mustering = p.host.log.syncIfDue(now)
 	p.outbox.flush(patience)
 	return next, mustering
