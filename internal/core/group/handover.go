@@ -44,7 +44,16 @@ func (g *Group) roomier(own health.Fitness, successors []*peer, now time.Duratio
 		if !helps || p.reluctant || p.fitness.Busy || p.fitness.Reachable < own.Reached || !g.asSound(p, own) || !slices.Contains(g.wanted(), p.id) || g.spares(p.id) {
 			continue
 		}
-		if best == nil || cmp.Or(p.load.Surplus-best.load.Surplus, cmp.Compare(p.load.Usage, best.load.Usage)) < 0 {
+		if best == nil {
+			best = p
+			continue
+		}
+		// A dead node's two neighbours give in the same instant. The first has only this one's next member to give to.
+		tie := 0
+		if move.Spreads() && p.complete {
+			tie = -1
+		}
+		if cmp.Or(p.load.Surplus-best.load.Surplus, cmp.Compare(p.load.Usage, best.load.Usage), tie) < 0 {
 			best = p
 		}
 	}
