@@ -26,7 +26,7 @@ const (
 	maxRest = 250 * time.Millisecond
 	// A shorter rest than leastRest is added to the next.
 	leastRest = time.Millisecond
-	// spellTime is how long background work keeps a processor. Each sleep costs two or three threads a wake-up.
+	// spellTime is how long background work keeps a processor. Each sleep costs a wake-up, or several.
 	spellTime = 4 * time.Millisecond
 	// turnTime is how long a checkpoint keeps the others waiting, if it rests meanwhile.
 	turnTime = 20 * time.Millisecond
@@ -41,6 +41,8 @@ type Pacer struct {
 	// Hurried ends all pacing, and Thrifty says that room matters more than time.
 	Hurried, Thrifty atomic.Bool
 	Upkeep           *Upkeep
+	// Sleep is time.Sleep, unless it is replaced before any work.
+	Sleep func(time.Duration)
 
 	urgency    func() float64
 	disk       allowance
@@ -51,7 +53,7 @@ type Pacer struct {
 
 // New is told how urgent checkpoints and merges are, from zero to one.
 func New(checkpoints, merges func() float64) *Pacer {
-	p := &Pacer{urgency: checkpoints, processors: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2))}
+	p := &Pacer{Sleep: time.Sleep, urgency: checkpoints, processors: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2))}
 	p.appliers = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/3))
 	p.Upkeep = &Upkeep{pacer: p, urgency: merges}
 	return p
@@ -72,7 +74,7 @@ func (p *Pacer) parts(calm float64, urgency func() float64) float64 {
 }
 
 // Step waits for its turn, and does some work. What the caller has done since its last step counts as rest.
-func (p *Pacer) Step(work func()) { p.disk.step(p.parts(calmParts, p.urgency), work) }
+func (p *Pacer) Step(work func()) { p.disk.step(p.parts(calmParts, p.urgency), work, p.Sleep) }
 
 // StepBytes returns how much to read or write at once.
 func (p *Pacer) StepBytes() int { return stepBytes(p.parts(calmParts, p.urgency)) }
@@ -110,14 +112,14 @@ func (a *allowance) charge(took time.Duration, parts float64) {
 	a.cost = min(time.Duration(float64(took)*parts), maxRest)
 }
 
-func (a *allowance) step(parts float64, work func()) {
+func (a *allowance) step(parts float64, work func(), sleep func(time.Duration)) {
 	if parts == 1 {
 		work()
 		runtime.Gosched() // as nothing else may make it give way
 		return
 	}
 	if wait := a.book(); wait >= leastRest {
-		time.Sleep(wait)
+		sleep(wait)
 		a.rests.Add(1)
 	}
 	began := time.Now()
@@ -170,7 +172,7 @@ func (s *Spell) Breathe() {
 		return
 	}
 	s.End() // so that one shard's huge checkpoint holds up no other's
-	time.Sleep(breathTime)
+	p.Sleep(breathTime)
 	s.take(p)
 }
 

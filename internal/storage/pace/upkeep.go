@@ -50,7 +50,7 @@ func (u *Upkeep) quickened(parts float64) float64 {
 }
 
 // Step implements history.Pacer.
-func (u *Upkeep) Step(work func()) { u.disk.step(u.parts(), work) }
+func (u *Upkeep) Step(work func()) { u.disk.step(u.parts(), work, u.pacer.Sleep) }
 
 // StepBytes implements history.Pacer.
 func (u *Upkeep) StepBytes() int { return stepBytes(u.parts()) }
@@ -88,7 +88,7 @@ func (w *Worker) Breathe() {
 	if took := time.Since(w.began); took > spellTime {
 		if parts := w.processorParts(); parts > 1 {
 			w.processors.charge(took, parts/float64(cap(w.pacer.processors)))
-			time.Sleep(max(w.processors.book(), breathTime))
+			w.pacer.Sleep(max(w.processors.book(), breathTime))
 		}
 		w.began = time.Now()
 	}

@@ -1,0 +1,8 @@
+//go:build !linux
+
+package thread
+
+import "time"
+
+// Sleep is time.Sleep.
+func Sleep(d time.Duration) { time.Sleep(d) }
