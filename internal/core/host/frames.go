@@ -92,6 +92,9 @@ func (h *Host) Accept(from topology.NodeID, frame []byte, events []Event) ([]Eve
 	return events, c.Err()
 }
 
+// replyFrameBytes of replies leave without waiting for more. So their buffer is used again, and stays in the processor's cache.
+const replyFrameBytes = 64 << 10
+
 // An interception is the memory for answering one frame's reads.
 type interception struct {
 	encoder
@@ -108,7 +111,7 @@ func (h *Host) intercept(from topology.NodeID, events []Event) (rest []Event) {
 	s := interceptions.Get().(*interception)
 	rest, s.encoder, s.replies.address = events[:0], h.newEncoder(), address{from, transport.Calls}
 	reply := func(shard topology.Shard, message wire.Value) {
-		if s.put(&s.replies, shard, message); len(s.full) > 0 {
+		if s.put(&s.replies, shard, message); len(s.full) > 0 || len(s.replies.bytes) >= replyFrameBytes {
 			s.send(&s.replies)
 		}
 	}
