@@ -45,10 +45,11 @@ type flood struct {
 	// These are calls a second: the most that were lately answered, and those that may be let in.
 	best, pace float64
 	rise       float64
-	base       time.Duration // of the answers' delays
+	// queuedFor grows with the time in which a queue of onsetDelay stands, and shrinks with any other.
+	queuedFor time.Duration
+	base      time.Duration // of the answers' delays
 
-	credit                     float64       // calls
-	calmAt                     time.Duration // when there last was no such queue
+	credit                     float64 // calls
 	beganAt, creditedAt, metAt time.Duration
 
 	retries retries
@@ -144,13 +145,14 @@ func (f *flood) advance(full func() bool, now time.Duration) {
 
 	switch {
 	case f.lasts.Load():
-		f.calmAt = now
 		f.steer(full(), pacedAnswers, standing-f.base)
 		f.lasts.Store(offers > f.best && now-f.metAt < calmTime && now-f.beganAt < floodTime)
 	case standing-f.base <= onsetDelay || span > floodRounds*floodRound:
-		f.calmAt = now
-	case full() && now-f.calmAt >= onsetTime && offers > leastExcess*f.best:
-		f.beganAt, f.creditedAt, f.metAt, f.credit = now, now-burstTime, now, 0
+		f.queuedFor = max(f.queuedFor-span, 0)
+	case !full() || f.queuedFor < onsetTime || offers <= leastExcess*f.best:
+		f.queuedFor = min(f.queuedFor+span, onsetTime)
+	default:
+		f.beganAt, f.creditedAt, f.metAt, f.credit, f.queuedFor = now, now-burstTime, now, 0, 0
 		f.steer(true, answers, standing-f.base)
 		f.lasts.Store(true)
 	}
