@@ -41,7 +41,7 @@ Its core stayed full at any pace, as three nodes shared it. And once some writes
 - The new calls must exceed by a fifth the best second of answers, after a whole second of the long queue. The flood ends as soon as they are within that rate. So a load that can be carried slowly still is.
 - The floor is 65% of that best second, where it had been 80% of the rate before the outage.
 
-With an onset after one second, the same script still refused 29,000 writes over 18 s. The stand-in had been truly slow for three seconds, with thousands of new connections and a cold cache, and its best second was measured then. The queue must now stand for 4 s. A region's death at the peak matters more than a flood's first seconds.
+With an onset after one second, the same script still refused 29,000 writes over 18 s. The stand-in had been truly slow for three seconds, with thousands of new connections and a cold cache, and its best second was measured then. The queue must now stand for 4 s. A region's death at the peak matters more than a flood's first seconds. The script then refused nothing, in one run, and the return's worst read p99 was 27 ms. Requiring those 4 s without a break left a flood on a crowded host unrecognized, so a round without a queue now only takes one off.
 
 ## Results
 
@@ -55,6 +55,8 @@ With an onset after one second, the same script still refused 29,000 writes over
 | The pace with an onset after a second, at 470,000 | 0.96 | 134; 1,167 | 65; 1,117 |
 
 The last row's writes a second were 6% more than the third's. Its onset reached into the third second, and later seconds had read p99s of 15 to 86 ms, with the generator 39 ms late at p99. The second row served only 93% of the reads, and the others all. So the line does little by itself once processors are full, and quick answers cost 15 to 35% of the writes that could be carried.
+
+**As it is now,** one run of 24 s at 470,000 served 1.06 in writes and all reads. Admitted reads and writes had p99s of 262 and 1,268 ms, and 51 and 274 without the first 6 s. The host's other work was heavier than above, and the calm seconds already had read p99s of 9 ms. Eight of the twelve nodes were paced.
 
 ## What is left
 

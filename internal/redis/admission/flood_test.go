@@ -17,7 +17,7 @@ func TestWhatAFloodLetsInIsQuick(t *testing.T) {
 	for _, capacity := range []int{5, 20, 200} {
 		p, s := newProcess(capacity, 0)
 		s.rate = 2 * capacity
-		if p.run(4500*ms, s); !p.shards[0].Flooded() {
+		if p.run(5*time.Second, s); !p.shards[0].Flooded() {
 			t.Error("calls may still wait for a seat")
 		}
 		p.run(2*time.Second, s)
