@@ -124,7 +124,7 @@ In format 8, 301 seeds that all split under faults found no loss, no wrong answe
 
 The copies last three or four seconds, of which the window takes half a second to open. After that the last run went at 115 MB/s, with steps that took 70 to 225 ms on a link of 60, so twelve replicas on one host were the limit. A shard of 2 GB did not fit in memory, and the shop's load was not tried.
 
-**The switch.** Each beacon now says from which slot its sender has applied every lane's close. The earlier worry was a cell's next leader, which may have applied less. But that starts with no lane fresh, and a lane is fresh only once it is applied as far as its owner has since said. All the closes were final by then, so it applies one before it serves any read. One close would not do: another lane's might come later. If any region is silent, or has a leader that is under 3 s old, the mover waits as before. Timing the closes so that they land together was the other option, and would have saved 90 ms.
+**The switch.** Each beacon now says from which slot its sender has applied every lane's close. The earlier worry was a cell's next leader, which may have applied less. But a lane is fresh for that only once it is applied as far as its owner has since said, or as its predecessor knew it to be final. All the closes were final by then, so it applies one before it serves any read. One close would not do: another lane's might come later. If any region is silent, or has just had to elect a leader, the mover waits as before. Timing the closes so that they land together was the other option, and would have saved 90 ms.
 
 **Refusals for 40 s after a split** had been seen once. Every gateway restarted within two seconds of the order, and a stop lets nobody in for as long as any client's pipeline goes on, which may be two minutes. `TestAGatewayServesThroughTwoSplits` has such a client, and found the gateway's port closed after the split had ended. That run's logs were not kept, so this is the likely cause and not a proven one. A gateway now starts with room for two more splits. A third still restarts it.
 

@@ -1,11 +1,6 @@
 package lane
 
-import (
-	"github.com/homestead-db/homestead/internal/base/membership"
-	"github.com/homestead-db/homestead/internal/base/topology"
-)
-
-func (c *testCell) ClosedFrom() topology.Slot { return 0 }
+import "github.com/homestead-db/homestead/internal/base/membership"
 
 func (c *testCell) RegionDrained() bool { return false }
 

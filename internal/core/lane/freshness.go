@@ -56,8 +56,9 @@ func (e *Replicator) FreshUntil(id ID) time.Duration {
 
 // ClosedEverywhere reports that no cell can serve the slots from one on, without waiting for their copies to get stale.
 //
-// Each leader has said under its lease that it has applied every lane's close. A later one starts with no lane fresh,
-// and has to apply a lane's close before it is. A cell that is steady has long been its region's only one to be heard.
+// Each leader has said under its lease that it has applied every lane's close. No lane is fresh for a later one before
+// that has applied its close, as both an owner's beacon and a predecessor's Proof name a later entry. A cell that is steady
+// has long been its region's only one to be heard.
 func (e *Replicator) ClosedEverywhere(from topology.Slot) bool {
 	now := e.env.Now()
 	closed := func(first topology.Slot) bool { return first != 0 && first <= from }

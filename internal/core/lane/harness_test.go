@@ -51,9 +51,10 @@ type testCell struct {
 	members     []Member
 	establisher wire.Value // the record that will end its being provisional
 
-	proposed []wire.Value
-	stalled  bool // it commits nothing
-	deposed  bool // its leader has no lease
+	proposed   []wire.Value
+	stalled    bool // it commits nothing
+	deposed    bool // its leader has no lease
+	closedFrom topology.Slot
 }
 
 func newShard(t *testing.T) *shard { return newShardWithout(t, 0) }
