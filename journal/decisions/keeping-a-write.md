@@ -32,11 +32,14 @@ Checkpoints and censuses look worse after the first changes partly because the p
 | **A follower indexes no history and no `ONCE` id** until somebody looks for one. They are copied once, into the blocks that the checkpoint reads. | Saving went from 851 ns to 680 there. | A flag for readers without the lock. A new leader indexes each slot at its first such read, in 3 ms at most. |
 | **A leader caches only its own lanes' history.** | Half of the first use of memory. The cluster's peak fell from 15.8 to 13.5 GB in runs of 24 s. | A traveller's first read of a new order is from its file. |
 | **A leader remembers a key that has left history.** Its list can only say that the key may be there. | Lookups in tables fell from 2,400 a second to 280, at 85 µs each. | 48 bytes of history's cache for each |
-| **Checkpoints every 56 MB of log,** not 28 | Tables for one shard of the shop came to 28 MB in place of 47, and merges come half as often. In the nodes' CPU it did not show. | A restart replays twice as much, and more memory is dirty. |
+| **Checkpoints every 56 MB of log,** not 28 | Tables for one shard of the shop came to 28 MB in place of 47, and merges come half as often. In the nodes' CPU it did not show. By our arithmetic the pace had already stretched the burst's checkpoints to about 50 MB. | A restart replays twice as much, and more memory is dirty. |
+| A history file's entry is made in its write buffer | Checkpoints took 11.7 s against 12.1, which is near the noise. | |
 | **Background work sleeps less.** A spell is 4 ms, a rest for the disk counts as one, and a rest under 1 ms is carried over. | A quarter of the scheduler's time, and `Breathe` from 0.8 s to 0.3 | A goroutine may wait 4 ms for a processor that such work has. |
 | A scan of a slot that is known to have no members reads no table. The walk for vacant headers rests four times as long. | The walks' row above | Headers of empty partitions stay longer. |
 | A census rests in proportion to the node's shards. Each had taken a hundredth of a core. | The censuses' row | A little garbage is found later. |
 | **Merges read up to 256 KiB at once,** past the page cache | Not shown. Reading was 12% of a merge here either way. On separate machines it had been 24%, in page faults and system calls. | The file is opened for each piece, to spare descriptors. |
+
+In one run of `node-kill.json` at 900,000 with all of these, shards were writable 0.48 s after the kill, and the node was ready 5.6 s after its restart.
 
 The first design kept a follower's orders in the backlog's own buffers until the checkpoint. A reader that came during a checkpoint would then have had to add them to a frozen memtable. Listing them in the memtable and leaving out only the index has most of that gain, and changes nothing for scans, snapshots or the checkpoint.
 
@@ -52,6 +55,8 @@ In `orders.json` two thirds of a collection went to looking up pointers. Entries
 
 [Marks had been given up](packs.md#collecting-without-marks) because they grew with the shard. The census reads every pointer anyway, so noting them is free, and it stops at the newest 16 GiB, where the garbage is. They only spare work: what they leave is still looked up, and dead entries' checksums are still verified.
 
+In a small run of `orders.json` on the real disk, with two regions and 64 MiB, collections were then 4% of the CPU, checkpoints 4.5% and merges 1%. Its target, with twenty times more data than memory and beside Kvrocks, was not run.
+
 A pack had learnt its dictionary from its first 64 KiB, which are a few users' orders. That often beat the shared one on the sample, so every order was compressed again.
 
 ## What gained nothing
@@ -61,6 +66,8 @@ A pack had learnt its dictionary from its first 64 KiB, which are a few users' o
 | A matcher that compares and copies in fixed strides, with one unforeseeable branch for a match (`9c7f0c8b`) | 1.6 to 1.9 µs for a JSON order against 1.6 to 2.1. With every second byte, 1.5 to 1.9, for 1% more bytes. |
 | Merges that write the older format of tables, by rows | 0.18 s against 0.16 |
 | Load a backlog's records twenty writes ahead, and not a window at a time | 5.4 s against 5.2 |
+| Load the memory that a follower's writes are copied to (`ecb13c1e`) | 3.1 s against 3.0 |
+| Give checkpoints an eighth of the disk sooner, so that less waits in memory (`6f47ffd0`) | The first use of memory took 3.6 s against 4.0, and checkpoints 16.8 against 16.4. |
 
 | Rejected, without being built | Why |
 |---|---|
