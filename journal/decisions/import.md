@@ -30,7 +30,7 @@ The cut-over walked every key, with the application stopped: a minute for five m
 
 | What could be missed | Answer |
 |---|---|
-| The source fails to tell of some kind of change | The walk tests the notices: a key that differs must be explained by one, or the cut-over walks again. It also checks the source's count, and a sample of 10,000 keys. A rare silent change after the walk that keeps the count would pass, and that is the price. |
+| The source fails to tell of some kind of change | The walk tests the notices: a key that differs must be explained by one, or the cut-over walks again. It also checks the source's count, and a sample of 10,000 keys. A rare silent change after the walk still passed, so the notices now count [only while the source runs commands that are known to give them](../bugs/transfer/silent-changes-pass-a-cut-over.md). |
 | Consumer groups, which never have a notice | Streams with groups are read again. The others are only if the source's counts of `XGROUP CREATE` or `XSETID` have moved. |
 | Another client changes a copy | The import reads the cluster's stream too. Its own writes come back that way, so each is read back. Without the `admin` right it walks as before. |
 | A writer has not stopped | A long walk used to catch that. Now the source must be still for a second, which is most of the cut-over. |

@@ -1,16 +1,21 @@
 package cluster
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
+	"github.com/redis/go-redis/v9"
+
 	"github.com/homestead-db/homestead/internal/lab/dev/devtest"
+	"github.com/homestead-db/homestead/internal/redis/access"
 )
 
 // manyKeys are several times the sample that a cut-over compares.
@@ -165,6 +170,37 @@ func TestACutOverReadsLittleAndMissesNothing(t *testing.T) {
 		}
 	})
 
+	// Each changes only the last key of a scan, which the sample does not have, and keeps the count.
+	for cause, silently := range map[string][][]any{
+		`"BITFIELD"`: {{"BITFIELD", "KEY", "OVERFLOW", "FAIL", "SET", "u2", 8, 9}},
+		"been reset": {{"SWAPDB", 0, 1}, {"CONFIG", "RESETSTAT"}},
+	} {
+		w.runMove("the source changes a key in silence: "+cause, func(m *move) {
+			prefix := fmt.Sprint("quiet", len(silently), ":")
+			m.fill(prefix)
+			key := m.source.Eval(m.Context(), `local cursor, last = '0' repeat
+				local step = redis.call('SCAN', cursor) cursor, last = step[1], step[2][1] or last until cursor == '0' return last`, nil).Val().(string)
+			m.script(fmt.Sprintf(`redis.call('SET', '%s', 'a') redis.call('SELECT', 1) for i = 1, %d do redis.call('SET', '%s' .. i, i) end
+				redis.call('SET', '%[1]s', 'a\0')`, key, manyKeys, prefix))
+			run := m.follow("--db", "0")
+			_, err := m.source.TxPipelined(m.Context(), func(p redis.Pipeliner) error {
+				for _, words := range silently {
+					if words[1] == "KEY" {
+						words[1] = key
+					}
+					p.Do(m.Context(), words...)
+				}
+				return nil
+			})
+			m.must(err)
+			run.cutOver().expect(true, equals)
+			m.expectHere("a\x00", "GET", key)
+			if !strings.Contains(run.said.String(), cause) {
+				m.Errorf("it gave another reason:\n%s", &run.said)
+			}
+		})
+	}
+
 	w.run("the source is a Homestead", func(w world) {
 		source := open(w, devtest.Start(w, twoRegions()).ManifestPath())
 		m := &move{world: w, from: "redis://" + source.addr(usWest), dir: w.TempDir()}
@@ -195,6 +231,62 @@ func TestACutOverMissesNoChangeToTheCopiesAfterASplit(t *testing.T) {
 		m.expectTool(true, "The cluster has 4 shards.", "shards", "split", "--addr", m.addr(usEast), "--to", "4")
 		m.in(changing)
 		run.cutOver().expect(false, "in the cluster may have been missed", "120 keys with a copy that another client has since changed", "20 keys with a copy that another client has since deleted")
+	})
+}
+
+func TestACutOverMissesNoCopyThatWasGivenUp(t *testing.T) {
+	w := startForImports(t)
+	w.runMove("as the cluster starts empty", func(m *move) {
+		m.fill("")
+		run := m.follow()
+		m.must(run.Process.Signal(syscall.SIGSTOP))
+		m.giveUpVolumes()
+		m.must(run.Process.Signal(syscall.SIGCONT))
+		run.cutOver().expect(false, "40,000 keys with a copy that another client has since deleted").neverSaid(equals)
+	})
+}
+
+func TestACutOverWithoutTheAdminRightComparesEveryKey(t *testing.T) {
+	w := startForImports(t)
+	hash, err := access.HashPassword("secret")
+	w.must(err)
+	w.fault("kill", usEast)
+	for _, n := range w.cluster.NodesOf(usEast) {
+		file, err := os.ReadFile(n.Config)
+		w.must(errors.Join(err, os.WriteFile(n.Config, fmt.Appendf(file, "\n[[user]]\nname = 'shop'\nright = 'write'\npassword_hash = %q\n", hash), 0o600)))
+	}
+	w.fault("start", usEast)
+	for _, n := range w.cluster.NodesOf(usEast) {
+		w.awaitPage(n.Name, "/readyz", "")
+	}
+	follow := func(m *move, prefix string) (run *tool, changing [][]any) {
+		making, changing := eachKind(prefix)
+		m.fill(prefix)
+		m.allThere(making)
+		run = m.startTool(m.dir, "import", "--from", m.from, "--addr", m.addr(usEast), "--user", "shop", "--follow")
+		_, err := run.input.Write([]byte("secret\n"))
+		m.must(errors.Join(err, run.input.Close()))
+		run.await("The cut-over will compare every key")
+		run.await("Following.")
+		return run, changing
+	}
+
+	w.runMove("the source changes", func(m *move) {
+		run, changing := follow(m, "there:")
+		m.allThere(changing)
+		before := m.dumps()
+		m.must(run.Process.Signal(syscall.SIGUSR1))
+		if run.expect(true, "has every change", equals); m.dumps()-before < manyKeys {
+			m.Errorf("the cut-over read only %d keys", m.dumps()-before)
+		}
+		m.expectChanged("there:")
+	})
+
+	w.runMove("another client changes the copies", func(m *move) {
+		run, changing := follow(m, "here:")
+		m.in(changing)
+		m.must(run.Process.Signal(syscall.SIGUSR1))
+		run.expect(false, "120 keys with a copy that another client has since changed", "20 keys with a copy that another client has since deleted").neverSaid(equals)
 	})
 }
 

@@ -24,8 +24,20 @@ type standing struct {
 	*comparison
 	// before is the survey that its walk followed.
 	before []*load.Part
+	// latest is the last survey since then, and silent why the source may have changed a key without a notice by then.
+	latest []*load.Part
+	silent error
 	// cluster tells of changes to the copies, the import's own among them.
 	cluster *streams
+}
+
+// advance takes a later survey. They come often, so that no count that is reset can grow back in between.
+func (p *pass) advance(s *standing, parts []*load.Part) {
+	if s.silent != nil {
+		return
+	} else if s.latest, s.silent = parts, load.Unannounced(s.latest, parts); s.silent != nil && !p.asked {
+		say(p.Out, "The cut-over will compare every key, as %v. If that will not happen again, restart the import for a short one.", s.silent)
+	}
 }
 
 // sourceStreams has the names of those that have groups, and of the others. A server sends no notice of what happens
@@ -95,8 +107,10 @@ func (p *pass) follow() (s *standing, err error) {
 		case <-p.crew.ctx.Done():
 		}
 		began := time.Now()
-		if _, err := p.catchUp(); err != nil {
+		if parts, err := p.catchUp(); err != nil {
 			return s, err
+		} else if s != nil {
+			p.advance(s, parts)
 		}
 		if p.leftOut.hasNews() {
 			p.leftOut.print(p.Out, cannotBeImported)
@@ -125,14 +139,18 @@ func (p *pass) compareInUse() (*standing, error) {
 	}
 	s := &standing{cluster: cluster}
 	if s.before, err = p.catchUp(); err == nil {
-		s.comparison = p.beginComparison(true)
+		s.comparison, s.latest = p.beginComparison(true), s.before
 		err = p.walk("Comparing")
 	}
 	if err == nil {
 		err = p.ledger.sync()
 	}
+	if err != nil {
+		return s, err
+	}
+	parts, err := p.catchUp()
 	if err == nil {
-		_, err = p.catchUp()
+		p.advance(s, parts)
 	}
 	return s, err
 }
@@ -140,7 +158,9 @@ func (p *pass) compareInUse() (*standing, error) {
 // cutOver gives the verdict on a standing comparison.
 func (p *pass) cutOver(s *standing) error {
 	ctx := p.crew.ctx
-	if err := p.awaitHomestead(); err != nil {
+	if s.silent != nil {
+		return mismatch{s.silent}
+	} else if err := p.awaitHomestead(); err != nil {
 		return err
 	}
 	for _, key := range p.leftOut.all() {
@@ -159,8 +179,12 @@ func (p *pass) cutOver(s *standing) error {
 		return err
 	} else if err := <-missed; err != nil {
 		return mismatch{errors.New("changes in the cluster may have been missed (" + err.Error() + ")")}
-	} else if _, err := p.recheckStreams(stopped); err != nil {
+	}
+	last, err := p.recheckStreams(stopped)
+	if err != nil {
 		return err
+	} else if p.advance(s, last); s.silent != nil {
+		return mismatch{s.silent}
 	}
 	return p.judge(s.comparison, s.before)
 }

@@ -47,11 +47,12 @@ type Part struct {
 	// Reaps says that it deletes the overdue keys that a SCAN meets. Otherwise it may count keys that it does not show.
 	Reaps bool
 
-	info  map[string]string
-	name  string   // in its cluster
-	slots []string // as CLUSTER NODES lists them
-	owns  [topology.Slots]bool
-	clock *Clock
+	info    map[string]string
+	modules []string
+	name    string   // in its cluster
+	slots   []string // as CLUSTER NODES lists them
+	owns    [topology.Slots]bool
+	clock   *Clock
 }
 
 // Serves reports whether a key belongs to the part.
@@ -162,6 +163,7 @@ func describe(ctx context.Context, node *redis.Client, inCluster bool) (p *Part,
 	for _, text := range texts {
 		addFields(p.info, text.Val())
 	}
+	p.modules = modulesIn(texts[0].Val())
 	for line := range strings.Lines(members.Val()) {
 		const flags, firstSlot = 2, 8
 		if words := strings.Fields(line); len(words) >= firstSlot && strings.Contains(words[flags], "myself,master") {
@@ -194,7 +196,7 @@ func describe(ctx context.Context, node *redis.Client, inCluster bool) (p *Part,
 		p.Epoch, _ = strconv.ParseInt(p.info["cluster_current_epoch"], 10, 64)
 		p.OwnEpoch, _ = strconv.ParseInt(p.info["cluster_my_epoch"], 10, 64)
 	}
-	p.StreamCalls = fmt.Sprintln(calls(p.info, "xgroup", "xgroup|create"), calls(p.info, "xsetid"), calls(p.info, "config|resetstat"))
+	p.StreamCalls = fmt.Sprintln(calls(p.info, "xgroup", "xgroup|create"), calls(p.info, "xsetid"))
 	p.Reaps = p.info["role"] == "master" && p.info["paused_actions"] == "none"
 	p.clock, err = readClock(func() (int64, error) {
 		now, err := node.Time(ctx).Result()
