@@ -22,6 +22,42 @@ func TestASendFromAFastClockRevivesNoErasedReceiver(t *testing.T) {
 	}
 }
 
+func TestAFastRegionWidensNoErasuresMargin(t *testing.T) {
+	for later, keys := range map[int64]string{2000: ":0", 2001: ":1"} {
+		sender, receiver := newHome(t), newReceiver(t)
+		receiver.env.HorizonMillis, receiver.env.Format = receiver.env.NowMillis+800, erasureClockSince
+		receiver.check("hs.erase {q}", ":0")
+		receiver.check("hs.erase {q}", ":0")
+		sender.env.NowMillis = receiver.env.NowMillis + later
+		sender.expect(program(Atomic, "hs.send set {q} welcome"), "*1 +OK")
+		receiver.deliverAll(sender.outbox())
+		receiver.check("exists {q}", keys)
+	}
+}
+
+func TestASlowerHomeNarrowsNoErasuresMargin(t *testing.T) {
+	sender, receiver := newHome(t), newReceiver(t)
+	sender.env.NowMillis = receiver.env.NowMillis + 2000
+	sender.expect(program(Atomic, "hs.send set {q} secret"), "*1 +OK")
+	receiver.check("hs.erase {q}", ":0")
+	receiver.env.NowMillis, receiver.env.Format = receiver.env.NowMillis-800, erasureClockSince
+	receiver.check("hs.erase {q}", ":0")
+	receiver.deliverAll(sender.outbox())
+	receiver.check("exists {q}", ":0")
+}
+
+// A new leader dates an erasure up to two seconds ahead, and the partition's next sends follow that.
+func TestASendThatFollowsItsSendersErasureRevivesNoErasedReceiver(t *testing.T) {
+	sender, receiver := newHome(t), newReceiver(t)
+	sender.env.NowMillis = receiver.env.NowMillis + 800
+	sender.env.HorizonMillis = sender.env.NowMillis + skewMillis
+	sender.check("hs.erase {p}", ":0")
+	sender.expect(program(Atomic, "hs.send set {q} secret"), "*1 +OK")
+	receiver.check("hs.erase {q}", ":0")
+	receiver.deliverAll(sender.outbox())
+	receiver.check("exists {q}", ":0")
+}
+
 func TestAnErasureStoresNoValueInItsReply(t *testing.T) {
 	const refused = "-ERR under a ONCE id, only …"
 	for text, want := range map[string]string{

@@ -7,6 +7,7 @@ import (
 
 	"github.com/homestead-db/homestead/internal/base/partition"
 	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/redis/resp"
 	"github.com/homestead-db/homestead/internal/storage/once"
 	"github.com/homestead-db/homestead/internal/storage/store"
@@ -118,8 +119,13 @@ func erase(r *Runner, _ [][]byte) error {
 	r.logErasure()
 	r.put(store.Outcomes, r.outcomeKey(nil), marker.Append(nil))
 	// It follows the last erasure and all writes so far, whatever the clocks of the homes that made those.
-	at := max(r.latest(), r.erasedAt()+1, min(r.env.HorizonMillis, r.latest()+skewMillis))
-	r.put(store.Members, appendTombstoneKey(nil, r.env.Partition), binary.AppendUvarint(nil, uint64(at)))
+	at, clock := r.tombstone()
+	at, clock = max(r.latest(), at+1, min(r.env.HorizonMillis, r.latest()+skewMillis)), max(r.latest(), clock)
+	dates := binary.AppendUvarint(nil, uint64(at))
+	if clock < at && r.env.Format >= erasureClockSince {
+		dates = binary.AppendUvarint(dates, uint64(at-clock))
+	}
+	r.put(store.Members, appendTombstoneKey(nil, r.env.Partition), dates)
 	r.purgeSenders(at)
 	switch {
 	case cost <= erasedBytes:
@@ -147,9 +153,19 @@ func appendTombstoneKey(b, name []byte) []byte {
 
 // erasedAt returns the Unix millisecond of the partition's last erasure, or zero.
 func (r *Runner) erasedAt() int64 {
+	at, _ := r.tombstone()
+	return at
+}
+
+// erasureClockSince is the format from which a tombstone's date may be followed by how far it is ahead of its home's clock.
+const erasureClockSince wire.Version = 8
+
+// tombstone returns that date, and the latest that a home's clock has shown at an erasure of the partition.
+func (r *Runner) tombstone() (atMillis, clockMillis int64) {
 	stored, _ := r.tx.Get(store.Members, appendTombstoneKey(nil, r.env.Partition))
-	at, _ := binary.Uvarint(stored)
-	return int64(at)
+	at, size := binary.Uvarint(stored)
+	ahead, _ := binary.Uvarint(stored[max(size, 0):])
+	return int64(at), int64(at - ahead)
 }
 
 // Erasure reports whether something that is stored is a tombstone: the note that a partition was last erased at some time.

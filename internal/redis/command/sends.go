@@ -181,7 +181,7 @@ func (r *Runner) receive(s *event.Send, first, abandoned bool) (failed bool) {
 	} else if abandoned && !listing {
 		r.post(s.From, s.Command)
 		return true
-	} else if listing || isPurgeStep(s) || !r.mayBeErasedSince(s.AtMillis) {
+	} else if listing || isPurgeStep(s) || !r.mayBeErasedSince(s) {
 		err = r.runCommand(s.Command, true)
 		err = cmp.Or(err, r.broken())
 		r.payment = payment{} // each send is a transaction of its own, whose failure is not the delivery's
@@ -208,10 +208,11 @@ func (r *Runner) receive(s *event.Send, first, abandoned bool) (failed bool) {
 // skewMillis is how far one home's date may be ahead of another's, while the cluster accepts both clocks.
 const skewMillis = 2000
 
-// mayBeErasedSince takes a date of another home's.
-func (r *Runner) mayBeErasedSince(atMillis int64) bool {
-	erasedAt := r.erasedAt()
-	return erasedAt != 0 && atMillis <= erasedAt+skewMillis
+// mayBeErasedSince compares what the two homes' clocks showed. Either side's date may have been put later than that, to follow
+// some earlier write, but a send's number still has its clock's reading.
+func (r *Runner) mayBeErasedSince(s *event.Send) bool {
+	_, clockMillis := r.tombstone()
+	return clockMillis != 0 && min(s.AtMillis, int64(s.Number/numbersPerMilli)) <= clockMillis+skewMillis
 }
 
 // The record of a failure keeps so much of its error. If it has to be abridged, it keeps as much of each of its first few words.

@@ -1,11 +1,15 @@
-# Another region's fast clocks widen an erasure's margin
+# Another region's fast clocks widened an erasure's margin
 
-Open. **Found by** `events/wrong_clocks_reorder_erasures_in_a_right_region.py`, in its first runs on two fixes together.
+**Found by** `events/wrong_clocks_reorder_erasures_in_a_right_region.py`, in its first runs on two fixes together.
 
-**How it showed.** Two nodes of west were 0.8 s fast. In east, whose clocks were right, 8 and 11 of 84 sends failed with `ERASED`, though they came 2.1 s after the erasure's reply. With right clocks none of 352 did. No erased user got a key again, and a send that fails goes back to its sender, so nothing is lost.
+**How it showed.** Two nodes of west were 0.8 s fast. In east, whose clocks were right, 8 and 11 of 84 sends failed with `ERASED`, though they came 2.1 s after the erasure's reply. With right clocks none of 352 did. A send that fails goes back to its sender, so nothing was lost.
 
-**Cause,** by reading. A send fails up to [2 s after the tombstone](send-revives-an-erased-receiver.md#clocks-that-differ). A tombstone is dated no earlier than the shard's horizon, so that it follows the user's writes at a former home. That horizon covers all of the shard's users, so a fast region moves it for those who have never been there. The margin can thus grow to 4 s.
+**Cause.** A send fails up to [2 s after the tombstone](send-revives-an-erased-receiver.md#clocks-that-differ). A tombstone is dated no earlier than the shard's horizon, so that it follows the user's writes at a former home. That horizon covers all of the shard's users, so a fast region moves it for those who have never been there. A new leader's horizon is 2 s ahead too.
 
-**Not tried.** The horizon could be left out for a partition that has never moved, but one that has given up its header looks the same. The tombstone could also keep its home's own date for sends, which takes a new field.
+**The same mistake on the other side.** A send is dated after its sender's own tombstone. So one from a tag that had just been erased could be dated 2 s ahead, which used the whole margin up. With the sender's clock 0.8 s fast as well, it **revived an erased receiver**. That was found by asking whether the cure was sound, and shown only in a unit test.
 
-**Test.** That script is expected to fail. It still prints how many erased users have a key again, which must be none.
+**The fix.** The margin bounds the difference of two clocks, so it is now applied to two clocks' readings. From format 8 a tombstone also stores how far its date is ahead of its home's clock. Without that field it counts as before. A send needs no new field, as its number has always begun with its home's date.
+
+**Rejected.** Leaving the horizon out for a partition that has never moved: one that has given up its header looks the same.
+
+**Tests.** `TestAFastRegionWidensNoErasuresMargin` and `TestASendThatFollowsItsSendersErasureRevivesNoErasedReceiver` failed before. `TestASlowerHomeNarrowsNoErasuresMargin` guards a repeated erasure. With `--only-revivals`, the script checks for revived users alone.

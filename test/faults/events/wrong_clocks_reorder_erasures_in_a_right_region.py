@@ -3,12 +3,12 @@
 All senders and receivers live in east, whose clocks are right throughout. No link is cut and no node stops. A send that is followed by its
 receiver's erasure must leave no key, and one that comes 2.1 s after the erasure's reply must arrive.
 By default regions have five nodes, and two of west's are steadily 0.8 s fast. With --step they have three, and west's clocks go 0.8 s fast and
-back, every 3 s. With --control all clocks stay right."""
+back, every 3 s. With --control all clocks stay right. With --only-revivals no send follows an erasure, so that the first check stands by itself."""
 from lib.backups import *
 from lib.wall_clock import set_clock
 import itertools
 
-step = "--step" in sys.argv
+step, only_revivals = "--step" in sys.argv, "--only-revivals" in sys.argv
 
 def pairs(c, name, meanwhile):
     gone, back, done = [], [], threading.Event()
@@ -21,12 +21,12 @@ def pairs(c, name, meanwhile):
             first, second, kind = (send, erase, gone) if t < 4 else (erase, send, back)
             if not isinstance(first(), Error) and not time.sleep(0 if t < 4 else 2.1) and not isinstance(second(), Error):
                 kind.append((key, sender))
-    threads = [threading.Thread(target=work, args=(t,)) for t in range(88)]
+    threads = [threading.Thread(target=work, args=(t,)) for t in range(4 if only_revivals else 88)]
     [t.start() for t in threads], meanwhile(), done.set(), [t.join() for t in threads], time.sleep(5)
     has = lambda ps, key: until_answered(lambda: c.conn("east-1").pipeline([("EXISTS", key(*p)) for p in ps]), 40, "no read")
     revived = sum(has(gone, lambda k, s: k))
     failed = [s for (_, s), h in zip(back, has(back, lambda k, s: "homestead:send-errors:" + s)) if h]
-    need(gone and back, "the trial is void: no writes")
+    need(gone and (back or only_revivals), "the trial is void: no writes")
     print(f"{name}: {revived} of {len(gone)} erased users have a key again; {len(failed)} of {len(back)} sends after an erasure failed")
     if failed:
         print("   ", ask(c, "east-1", "XRANGE", "homestead:send-errors:" + failed[0], "-", "+"))
