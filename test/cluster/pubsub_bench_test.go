@@ -17,6 +17,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/redis/go-redis/v9"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/homestead-db/homestead/internal/lab/valkeytest"
@@ -68,11 +69,7 @@ func BenchmarkPubSubOnValkey(b *testing.B) {
 	}
 	seconds := func() (total float64) {
 		for _, s := range servers {
-			for _, field := range []string{"used_cpu_sys", "used_cpu_user"} {
-				used, err := strconv.ParseFloat(s.InfoMap(b.Context(), "cpu").Item("CPU", field), 64)
-				w.must(err)
-				total += used
-			}
+			total += w.secondsUsed(s.Client)
 		}
 		return total
 	}
@@ -84,6 +81,40 @@ func BenchmarkPubSubOnValkey(b *testing.B) {
 		fmt.Printf("  Valkey took %.2f cores\n", (seconds()-spent)/time.Since(began).Seconds())
 		audience.report(w)
 		audience.leave(w)
+	}
+}
+
+func (w world) secondsUsed(server *redis.Client) (total float64) {
+	for _, field := range []string{"used_cpu_sys", "used_cpu_user"} {
+		used, err := strconv.ParseFloat(server.InfoMap(w.Context(), "cpu").Item("CPU", field), 64)
+		w.must(err)
+		total += used
+	}
+	return total
+}
+
+// BenchmarkOneChannel prints what it costs one node, and then one Valkey, to give each message to many subscribers. Run it with -benchtime 1x.
+func BenchmarkOneChannel(b *testing.B) {
+	const subscribers, ticks, tick, channel = 5000, 50, 100 * time.Millisecond, "{" + usWest + "/all}"
+	w := startWith(b, twoRegions())
+	for i, server := range []*redis.Client{w.at(usWest), valkeytest.Start(b).Client} {
+		for _, burst := range []int{1, 20} {
+			audience := w.openAll(slices.Repeat([]subscription{{server.Options().Addr, usWest, channel}}, subscribers))
+			spent, ticker := w.secondsUsed(server), time.Tick(tick)
+			for range ticks {
+				pipe := server.Pipeline()
+				for range burst {
+					pipe.Do(b.Context(), publishDate(channel, 0)...)
+				}
+				_, err := pipe.Exec(b.Context())
+				w.must(err)
+				<-ticker
+			}
+			fmt.Printf("%s, %d messages at a time: %.2f µs of CPU for each delivery\n", []string{"Homestead", "Valkey"}[i], burst,
+				(w.secondsUsed(server)-spent)*1e6/float64(subscribers*ticks*burst))
+			audience.report(w)
+			audience.leave(w)
+		}
 	}
 }
 
@@ -107,13 +138,17 @@ type audienceProcess struct {
 }
 
 // gather gives so many users' channels one subscriber each, in any region.
-func (w world) gather(count int, addr func(node int) string) (a audience) {
-	const connectionsEach = 12_500
+func (w world) gather(count int, addr func(node int) string) audience {
 	regions, all := w.cluster.Regions, make([]subscription, count)
 	for i := range all {
 		user, node := i/len(regions), i/len(regions)%len(w.cluster.Nodes)
 		all[i] = subscription{addr(node), w.cluster.Nodes[node].Region, fmt.Sprintf("{%s/%d}", regions[i%len(regions)], user%eventUsers)}
 	}
+	return w.openAll(all)
+}
+
+func (w world) openAll(all []subscription) (a audience) {
+	const connectionsEach = 12_500
 	self, err := os.Executable()
 	w.must(err)
 	began := time.Now()
@@ -129,7 +164,7 @@ func (w world) gather(count int, addr func(node int) string) (a audience) {
 	for _, p := range a {
 		w.must(p.out.Decode(new(hearing)))
 	}
-	fmt.Printf("%d connections subscribed in %.1f s\n", count, time.Since(began).Seconds())
+	fmt.Printf("%d connections subscribed in %.1f s\n", len(all), time.Since(began).Seconds())
 	return a
 }
 
@@ -147,7 +182,9 @@ func (a audience) report(w world) {
 	fmt.Printf("  %d subscribers were closed, and messages took %v\n", closed, &waits{all: slices.Concat(slices.Collect(maps.Values(delays))...)})
 	for _, home := range w.cluster.Regions {
 		for _, region := range w.cluster.Regions {
-			fmt.Printf("    %s to %s: %v\n", home, region, &waits{all: delays[[2]string{home, region}]})
+			if some := delays[[2]string{home, region}]; len(some) > 0 && len(delays) > 1 {
+				fmt.Printf("    %s to %s: %v\n", home, region, &waits{all: some})
+			}
 		}
 	}
 }
