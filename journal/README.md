@@ -183,6 +183,7 @@ This index is generated from the files' titles, by `go test ./test/manual -updat
 - [A tester's check of the speed work, splits, pub/sub and fields that expire](reviews/review-of-the-speed-work-and-new-features.md)
 - [A review of the write path](reviews/review-of-the-write-path.md)
 - [Trying to get a wrong answer from the tiers, plain reads, saving and bulk loads](reviews/review-of-tiers-and-reads.md)
+- [A newcomer's walk through the shorter manual](reviews/shorter-manual.md)
 - [Splits, expiring fields, pub/sub and the audit trail, on real nodes](reviews/splits-fields-and-pubsub.md)
 - [Trying the two-tier store](reviews/store-review.md)
 - [Three fault scripts had stopped reaching their faults](reviews/void-fault-scripts.md)
@@ -404,7 +405,7 @@ This index is generated from the files' titles, by `go test ./test/manual -updat
 - [Erasing a bank dropped a table of the other](bugs/erasure/erasure-drops-a-table.md)
 - [An erasure in the new cluster cost a restore its sends](bugs/erasure/erasure-in-a-new-cluster-drops-sends.md)
 - [`HS.ERASE` stored a name of any size for good](bugs/erasure/erasure-of-a-huge-name.md)
-- [Another region's fast clocks widen an erasure's margin](bugs/erasure/fast-region-widens-an-erasures-margin.md)
+- [Another region's fast clocks widened an erasure's margin](bugs/erasure/fast-region-widens-an-erasures-margin.md)
 - [A feed's gap could swallow an erasure](bugs/erasure/feeds-gap-swallows-an-erasure.md)
 - [A member erased its shard for a copy with no data](bugs/erasure/forfeit-erased-data.md)
 - [Folders that came back after an order were erased](bugs/erasure/given-up-data-was-erased.md)
@@ -791,6 +792,7 @@ This index is generated from the files' titles, by `go test ./test/manual -updat
 - [The import's random test waited for a count that never came](bugs/transfer/random-import-test-waits-forever.md)
 - [Bug: a restore from the former cluster refunded a buyer](bugs/transfer/restore-after-an-import-refunds-a-buyer.md)
 - [A second dump.rdb deleted the first one's keys](bugs/transfer/second-dump-deletes-the-first.md)
+- [Silent changes passed a short cut-over](bugs/transfer/silent-changes-pass-a-cut-over.md)
 - [Bug: one `redis-cli --rdb` stopped a following import](bugs/transfer/snapshot-download-stops-an-import.md)
 - [Interrupted exports kept backups out for an hour](bugs/transfer/stopped-exports-block-backups.md)
 - [A stream of Redis 6 never compared equal](bugs/transfer/stream-of-redis-6-never-equal.md)

@@ -116,7 +116,7 @@ func Open(ctx context.Context, b bucket.Bucket, key []byte) (*Archive, error) {
 	case err != nil || r.Format == 0 || r.Shards < 1 || r.Shards > topology.Slots || len(r.Regions) < 1 || len(r.Regions) > topology.MaxRegions:
 		return nil, Mismatch(rootName + " is damaged, or is not Homestead's")
 	case r.Encrypted && key == nil:
-		return nil, Mismatch("the backup is encrypted, and no key was given")
+		return nil, Mismatch("the backup is encrypted, and no key was given, which a command takes as --key-file")
 	case !r.Encrypted && key != nil:
 		return nil, Mismatch("a key was given, but the backup at that URL is not encrypted")
 	}

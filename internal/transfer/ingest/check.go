@@ -78,7 +78,7 @@ func (j *job) checkHomes(partitions *set[uint64]) error {
 	if err == nil && j.Homes != "" && matched == 0 {
 		return fmt.Errorf("no hash tag in %s is that of any key; --tag adds tags to keys that lack them", j.Homes)
 	} else if passed > 0 {
-		say(j.Out, "No key has the tag on %d of the lines of %s, which are passed over unless one comes: %s", passed, j.Homes, strings.Join(strangers, ", "))
+		say(j.Out, "These tags of %s have no key yet, and get no home unless they have one by the end (%d in all): %s", j.Homes, passed, strings.Join(strangers, ", "))
 	}
 	return err
 }
