@@ -27,6 +27,8 @@ Those two runs were made one after the other. With larger batches, at 1,100,000 
 
 ## Each change
 
+Only the first had runs of its own. The others' gains are what their functions lost in the profile. They add up to a tenth more than the whole, as stalls move.
+
 | Change | Gain, ns | Cost |
 |---|---|---|
 | [Input behind a write waits for the beat](../decisions/input-that-waits-for-the-beat.md) | 2,800 a write, and 110 an operation in receiving | See there |
@@ -36,7 +38,7 @@ Those two runs were made one after the other. With larger batches, at 1,100,000 
 | A command is found by one comparison of eight bytes | 30 a read, and 70 a write | |
 | A connection counts its calls by slot only once a read asks | 400 a write | The first such read walks the queue |
 | The router trusts that count, and keeps none of its own | 430 a write | The simulation has no server, so it still uses the router's |
-| Pending writes reuse their memory | About 450 a write | 16 KiB for each lane that has been written |
+| Pending writes reuse their memory | About 450 a write | About 24 KiB more for each lane that has been written |
 | The sequencer takes the header that the forwarder has read, and the command its fence | About 400 a write | |
 | Loading ahead: the window's count for the slot, the stream's bucket, a call's words and what its end needs | About 550 a write, less 200 for the loading | |
 | Patches compare 64 bytes at a time | 150 a write | |
