@@ -161,6 +161,7 @@ This index is generated from the files' titles, by `go test ./test/manual -updat
 - [Many small nodes, or fewer large ones](measurements/scale.md)
 - [Fresh seeds find the losses without the fixes to folders](measurements/seeds-without-the-fixes-to-folders.md)
 - [Where the CPU and the p99 went](measurements/speed.md)
+- [The peak under faults, on one host](measurements/the-peak-under-faults.md)
 - [The shop beside v0.8.0](measurements/the-shop-beside-v0.8.0.md)
 - [Where the time goes at full size](measurements/where-the-time-goes.md)
 - [The whole load on separate machines](measurements/whole-load.md)

@@ -1,0 +1,31 @@
+# The peak under faults, on one host
+
+`shop.json` with 100,000 users, twelve nodes, six shards and emulated disks, at b4420fcc. The host had 32 quiet cores, and 400,000 operations a second were taken for its capacity. Each row is one run, where the aims ask for three.
+
+| Workload and rate | Aim | Result | |
+|---|---|---|---|
+| `shop-region-kill.json`, 180,000 | Writable in 1.5 s, nothing refused after 3, and read p99s of 20 ms in every second of the return | 1.50 s, none, 15 ms | Met |
+| `shop-region-wipe.json`, 180,000 | The same | 1.46 s, none, 7 ms | Met |
+| `shop-node-kill.json`, 240,000 | Nothing refused, and 10 and 80 ms, from 1 s after each edge | None refused. The worst second's writes took 88 ms while it was away. In its return, reads took 22 and writes 175. | Missed |
+| `noisy.json`, 200,000 | Writes 15 ms slower at most, and reads within 10 | Writes took 111 ms against 75, and reads 18 | Missed |
+| `shop-flood.json`, 472,000 | 95% of capacity served, and admitted p99s of 20 and 120 ms | 196% was served, at 326 and 564 ms | Missed |
+
+The causes come from other runs, on twenty cores beside other work. There, a dead region was writable after 1.44 to 1.53 s, so that aim has no margin. One return of an empty region had read p99s of 48 and 34 ms for two seconds, which was not traced.
+
+## A node's return
+
+Reads are within 10 ms from the second after the death, since [a new leader fetches whole batches](../bugs/load/new-leader-fetches-slowly.md). The return had three slow seconds in one run. Reads took 17 ms as the node started and caught up. Writes took 143 and 124 ms in the seconds in which, by their timing, its two leads went back.
+
+A handover makes the writes of one round trip [take two](../bugs/replication/cut-off-home-took-writes.md). That is a sixth of the busiest region's writes for 65 ms, or 0.4% of that second's. The writes behind them in the same pipelines wait too, which would make about 1%. Ordering writes before the opening is final would halve it, but was unsafe without a model, and was not built again.
+
+## Stalls
+
+A build that took the machine for a third as full moved all eight leads off the noisiest nodes, and none back. The median second then had p99s of about 95 and 15 ms, against 115 and 22 in the first ten seconds. Commits were not the cause: the slowest 1% of writes spent 6.5 ms in the partner's, and 51 waiting for a leader.
+
+The leads are left on nodes that stall for 2 and 5% of the time. With stalls of that length, 0.8% of reads wait over 10 ms for them, by arithmetic. So the aim is at the limit of this design even on a quiet host. It needs all leads on the quietest node, which would triple its load.
+
+## Twice capacity
+
+The rate that passes is half of what the nodes can carry, as larger batches are cheaper. So twice that rate is at the edge, and is served whole behind long queues. The generator was itself 240 ms late at p99, which counts in those waits.
+
+The [pace](../decisions/pacing-a-flood.md) leaves such a load alone on purpose. A version that did not had p99s of 18 and 130 ms, and refused up to a third of a stand-in's writes for half a minute. Both are loads that can be carried slowly, and no node can tell them apart.
