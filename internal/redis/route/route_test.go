@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/core/watches"
 	"github.com/homestead-db/homestead/internal/lab/knownbug"
 )
 
@@ -348,4 +349,55 @@ func TestNoTransactionRunsWithoutItsWatch(t *testing.T) {
 		clients := w.startCheckouts("ioredis", "ioredis", "redis-py", "unknown")
 		w.disturb(25*time.Second, w.moveLead, w.pause, w.crash, w.cutNodes, w.cutLink(clients), w.cutLink(clients), w.slowLink(clients), w.slowCalls, clients[0].fetchMap)
 	}, "transaction", "came without a WATCH", "may have had an earlier WATCH")
+}
+
+func TestNoCutBetweenNodesUnguardsATransaction(t *testing.T) {
+	sweep(t, func(w *world) {
+		clients := w.startCheckouts("ioredis", "redis-py", "redis-py", "redis-py", "redis-py")
+		for range 100 {
+			w.cutNodes()
+			w.cutLink(clients)()
+			w.cutLink(clients)()
+			w.run(w.upTo(500 * step))
+		}
+	}, "has not answered in time")
+}
+
+// runUntilAnswered is do for a script.
+func (c *client) runUntilAnswered(key string, requests ...string) {
+	answered := false
+	for c.send(key, func(reply) { answered = true }, requests...); !answered && c.failure == nil; {
+		c.run(step)
+	}
+}
+
+// spoil has a rival change a watched key, and sends the transaction.
+func (c *client) spoil(key string) {
+	c.versions[key]++
+	c.runUntilAnswered(key, "MULTI", fmt.Sprint("SET ", key, " spoilt ", key, " ", c.versions[key]-1), "EXEC")
+}
+
+func TestInputThatHasLainUnreadVouchesForNoWatch(t *testing.T) {
+	sweep(t, func(w *world) {
+		c, key, n := w.newClient("ioredis"), w.keyIn(0, 0), w.nodes[w.leaders[0]]
+		c.givesUp = true
+		c.runUntilAnswered(key, "WATCH "+key)
+		n.pausedAt, n.resumeAt = w.now, w.now+100*step+w.upTo(400*step)
+		c.send(key, func(reply) {}, "GET "+key)
+		w.run(50 * step)
+		c.links[n.Self].cut(false)
+		c.spoil(key)
+	}, "came without a WATCH")
+}
+
+func TestNoRivalUsesUpALostWatch(t *testing.T) {
+	sweep(t, func(w *world) {
+		c, rival, key := w.newClient("ioredis"), w.newClient("ioredis"), w.keyIn(0, 0)
+		c.runUntilAnswered(key, "WATCH "+key)
+		c.links[w.leaders[0]].cut(true)
+		c.runUntilAnswered(key, "GET "+key)
+		rival.runUntilAnswered(key, "MULTI", "SET "+key+" 1", "EXEC")
+		w.run(watches.RefusalTime + w.upTo(5*time.Second))
+		c.spoil(key)
+	}, "came without a WATCH")
 }

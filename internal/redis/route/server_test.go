@@ -64,7 +64,7 @@ type conn struct {
 }
 
 func (n *node) accept(l *link, name string) *conn {
-	c := &conn{node: n, link: l, traits: library.Greeting{Library: name, Version: "6.2.0"}.Traits(), openedAt: max(n.now, n.resumeAt), lastCallAt: map[topology.Slot]time.Duration{}}
+	c := &conn{node: n, link: l, traits: library.Greeting{Library: name, Version: "6.2.0"}.Traits(), openedAt: max(n.now, n.resumeAt-step), lastCallAt: map[topology.Slot]time.Duration{}}
 	c.input.Source = c
 	c.guard.Host, c.guard.Ledger, c.guard.Routed = c, n.directory.Watches().Ledger, true
 	c.routing = n.NewConn(c, &c.input, &c.guard)

@@ -203,7 +203,21 @@ func TestANodeThatIsCutOffTakesNoWatchAndNoFirstTransaction(t *testing.T) {
 	region.mu.Lock()
 	region.cut = true
 	region.mu.Unlock()
-	node.anyKey.dialNamed("ioredis").play(setB + " -> -TRYAGAIN: …not answered…\n" + setBRuns + "WATCH b -> -TRYAGAIN: …not answered…")
+	node.anyKey.dialNamed("ioredis").play(setB + " -> -TRYAGAIN: …not answered…\n" + setBRuns + "WATCH b -> -TRYAGAIN: …not answered…\nWATCH b -> -TRYAGAIN: …not answered…")
+}
+
+// Read later, it would make the WATCH seem heard from when its client had gone on over another connection.
+func TestInputBehindAnOpenWatchIsReadAtOnce(t *testing.T) {
+	node := startWatchRegion(t)[0]
+	p := node.anyKey.dialNamed("ioredis")
+	p.play("WATCH b -> OK")
+	node.backend.hold()
+	p.send("SET c 1", "DBSIZE")
+	calls := node.backend.take(t, 1)
+	node.awaitConn("it waits", func(c *conn) bool { return c.work != nil })
+	p.send("PING")
+	node.awaitConn("it has read ahead", func(c *conn) bool { return c.input.Bytes() > 0 })
+	node.backend.answer(calls)
 }
 
 func TestAWatchIsLostWithTheReplyToItsExec(t *testing.T) {
