@@ -70,3 +70,59 @@ Six nodes in two regions, with no delay between them, had 20 cores with the gene
 These nodes had time to spare, so frames presumably carried few reads, and each cost a send, a receive and a wake-up both ways. That was not profiled. On a saturated host, pipelined `--any-node` cost 1.11 times the direct run. [Holding frames](../decisions/every-way-in.md) would buy the rest with latency.
 
 Twelve nodes on three cores were also offered 120,000 operations a second over 18,000 connections, once. **They did not keep up,** and answered about 100,000, at 30 µs each. The reference at 500,000 was not run.
+
+## The hop, again
+
+Twelve nodes and four gateways had 14 cores, and the generator 6, on a host that others were loading. They ran the reference workload at 400,000 for 30,000 users, pipelined. Each figure is one run of 3 s on a fresh cluster, except in the first row, whose runs shared one. Builds changed between rows, and the same run varies by about 0.4 cores.
+
+| | Direct | `--any-node` | A gateway in each region |
+|---|--:|--:|--:|
+| Before: cores | 4.49 | 6.42 (1.43) | 6.54 (1.46) |
+| Frames a second | 13,600 | 63,100 | 60,800 |
+| Passed-on writes add patience, up to 2 ms | 4.40 | 6.22 (1.41) | 5.65 (1.28) |
+| Frames a second | 14,100 | 54,400 | 31,300 |
+| **A pass looks at most 0.5 ms early** | 5.26 | 6.55 (**1.25**) | 6.82 (**1.30**) |
+| Frames a second | 13,600 | 44,000 | 28,100 |
+| The median read then, in ms | 1.1 | 2.2 | 2.5 |
+
+Frames were over half of the difference, at about 22 µs each. Every look at the clients sends one to each leader, and gets one back. A gateway has no shards, so it never [put its clients off](../decisions/patient-messages.md), and looked at each arrival. Its median read was 1.6 ms then.
+
+The patience goes by the writes that are passed on, and not by the load. A client that only awaits reads can fill a core by itself, and would be slowed tenfold. A limit of 3 ms gave a gateway 15% fewer frames, and no gain that showed.
+
+**My wrong guess** was that patience alone would do for nodes. Their peers' questions keep waking them, and a pass that came anyway looked at half time.
+
+Unpipelined, over 5,000 connections, `--any-node` had cost 1.25 times the direct run before these changes, and `--read session` pipelined 1.08. TLS was not timed again.
+
+**Over 18,000 connections at 500,000,** on a quiet host, all was answered and nothing refused. But the p99s were 18.6 ms for reads and 91 for writes, so **it does not pass**. Nodes took 17 cores, or 34 µs an operation, and the generator took 10 and was 9 ms late. In a smaller run's profile, system calls were 57%, and sending replies alone 40%.
+
+**A `GET` over 2,000 connections** took 23.8 µs in five turns on crowded cores, against Valkey's 19.5 and the echo server's 13.9. So it is still behind. No function of ours has over 1.5% of it, and the largest are the lookup's misses of the cache.
+
+## Each family of commands
+
+One shard on two regions, with 16 connections in pipelines of 16, on four crowded cores. Figures are µs of all servers' CPU for a request, from half a second each, so only factors of two count. Writes pay for six copies, and Valkey's for one without a log. Large collections have 2,000 members.
+
+| Request | Valkey | At the leader | At another node | At a gateway |
+|---|--:|--:|--:|--:|
+| `HGET` | 1.1 | 1.5 | 2.6 | 2.2 |
+| `HGET`, large | 1.3 | 3.1 | 4.0 | 4.0 |
+| `HGETALL` | 2.7 | 2.0 | 4.1 | 3.8 |
+| `HGETALL`, large | 331 | 1,158 | 1,253 | 1,125 |
+| `GET` of 20 kB | 4.3 | 7.8 | **76** | **97** |
+| `MGET` of one user's two keys | 1.7 | 3.2 | 8.3 | 8.2 |
+| `MGET` of ten users | 3.1 | 25 | 73 | 83 |
+| `SINTER` of a small and a large set | 2.9 | 7.2 | 12 | 13 |
+| `LRANGE` of 300 | 17 | 18 | 54 | 53 |
+| `ZRANGE` of 20, large | 3.3 | 7.1 | 6.5 | 11 |
+| `XRANGE` of 8 | 6.3 | 6.3 | 14 | 13 |
+| `MULTI` with two reads | 2.8 | 8.6 | 17 | 16 |
+| `EVAL_RO` | 4.0 | 15 | 21 | 22 |
+| `SET` | 1.5 | 29 | 37 | 36 |
+| `SET` of 20 kB | 9.0 | 842 | 1,374 | 1,181 |
+| `HSET`, large | 1.5 | 27 | 39 | 34 |
+| `ZADD`, large | 1.4 | 18 | 20 | 24 |
+| `MULTI` with two writes | 2.0 | 27 | 33 | 38 |
+| `EVAL` | 3.8 | 35 | 42 | 46 |
+
+The worst gap was a large value that is passed on. The leader gathered a megabyte of replies in a buffer that it grew anew each time, and the transport then queued a copy. Replies now leave at 64 KiB. In one pair of runs, that took the `GET` from 157 and 119 µs to 35 and 52, and the `LRANGE` from 68 and 118 to 28 and 32. System calls are now 40% of the first. `MGET` across users has since become plain reads, at 8 µs and 16 to 19.
+
+Left are `HGETALL` of a large hash, at three to four times Valkey's cost, and large writes.
