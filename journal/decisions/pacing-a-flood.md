@@ -41,7 +41,7 @@ Its core stayed full at any pace, as three nodes shared it. And once some writes
 - The new calls must exceed by a fifth the best second of answers, after a whole second of the long queue. The flood ends as soon as they are within that rate. So a load that can be carried slowly still is.
 - The floor is 65% of that best second, where it had been 80% of the rate before the outage.
 
-With an onset after one second, the same script still refused 29,000 writes over 18 s. The stand-in had been truly slow for three seconds, with thousands of new connections and a cold cache, and its best second was measured then. The queue must now stand for 4 s. A region's death at the peak matters more than a flood's first seconds. The script then refused nothing, in one run, and the return's worst read p99 was 27 ms. Requiring those 4 s without a break left a flood on a crowded host unrecognized, so a round without a queue now only takes one off.
+With an onset after one second, the same script still refused 29,000 writes over 18 s. The stand-in had been truly slow for three seconds, with thousands of new connections and a cold cache, and its best second was measured then. The queue must now stand for 4 s. A region's death at the peak matters more than a flood's first seconds. The script's return then refused nothing in two runs. In one of them the stand-in's single core still refused 12,000 requests in the outage's first 6 s, at several limits, and then recovered. Requiring those 4 s without a break left a flood on a crowded host unrecognized, so a round without a queue now only takes one off.
 
 ## Results
 
