@@ -154,6 +154,7 @@ This index is generated from the files' titles, by `go test ./test/manual -updat
 - [Cutting a flat profile](measurements/flat-profile.md)
 - [Leave the kernel's scheduling alone](measurements/kernel-scheduling.md)
 - [Removing each rule](measurements/mutations.md)
+- [One channel with many subscribers](measurements/one-channel-many-subscribers.md)
 - [One request at a time](measurements/one-request-at-a-time.md)
 - [Measuring the real job](measurements/order-history.md)
 - [The redesigned node beside v0.6.0](measurements/redesign-beside-v0.6.0.md)

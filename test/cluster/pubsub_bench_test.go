@@ -236,16 +236,19 @@ func (s subscription) open(tell func(time.Duration, error)) error {
 		return err
 	}
 	var buf []byte
+	room := make([]byte, 512) // which grows while reads fill it
 	next := func() (resp.Value, error) {
 		for {
 			v, size, err := resp.ParseReply(buf)
 			if buf = buf[size:]; size > 0 || err != nil {
 				return v, err
 			}
-			buf = slices.Grow(buf, 512)
-			n, err := conn.Read(buf[len(buf):cap(buf)])
-			if buf = buf[:len(buf)+n]; err != nil {
+			kept := copy(room, buf)
+			n, err := conn.Read(room[kept:])
+			if buf = room[:kept+n]; err != nil {
 				return v, err
+			} else if len(buf) == len(room) {
+				room = make([]byte, 2*len(room))
 			}
 		}
 	}

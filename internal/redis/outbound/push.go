@@ -15,9 +15,9 @@ type pushes struct {
 	taken bool // some, ever
 }
 
-// Push copies a whole message, and wakes the task to take it. Any goroutine may call it.
+// Push copies one or more whole messages, and wakes the task to take them. Any goroutine may call it.
 //
-// It reports false, and drops the message, if the writer is aborted or would then hold more than a limit. The client
+// It reports false, and drops them, if the writer is aborted or would then hold more than a limit. The client
 // has then missed something, so its connection should be ended.
 func (w *Writer[T]) Push(message []byte, limit int) bool {
 	p := &w.pushes

@@ -86,7 +86,7 @@ type topic struct {
 	begun     []<-chan struct{} // all closed once each listener has it, or has failed
 	count     int               // of those that have it or are about to, under the hub's lock
 
-	// mu is held while a message is pushed to them all.
+	// mu is held while messages are pushed to them all.
 	mu          sync.Mutex
 	subscribers map[*Subscriber]struct{}
 	failed      bool
@@ -94,7 +94,7 @@ type topic struct {
 
 // A Sink is a subscriber's connection. Any goroutine may use it.
 type Sink interface {
-	// Push takes a message in both protocols, without blocking. It reports false if it has no room, and then ends.
+	// Push takes whole messages in both protocols, without blocking. It reports false if it has no room, and then ends.
 	Push(resp2, resp3 []byte) bool
 	// End closes the connection, once it has sent what it has.
 	End()

@@ -16,6 +16,7 @@ import (
 	"github.com/homestead-db/homestead/internal/core/lane"
 	"github.com/homestead-db/homestead/internal/core/published"
 	"github.com/homestead-db/homestead/internal/redis/event"
+	"github.com/homestead-db/homestead/internal/redis/resp"
 )
 
 // A leader is that of the only shard. It holds quiet requests for ever.
@@ -74,9 +75,12 @@ func (l *leader) awaitFilter() {
 // A client gets the texts of its messages.
 type client chan string
 
-func (c client) Push(message, _ []byte) bool {
-	if words := strings.Split(string(message), "\r\n"); strings.HasSuffix(words[2], "message") {
-		c <- words[len(words)-2]
+func (c client) Push(messages, _ []byte) bool {
+	for v, size, _ := resp.ParseReply(messages); size > 0; v, size, _ = resp.ParseReply(messages) {
+		if words := strings.Split(string(messages[:size]), "\r\n"); strings.HasSuffix(string(v.Next().Bytes), "message") {
+			c <- words[len(words)-2]
+		}
+		messages = messages[size:]
 	}
 	return true
 }
@@ -130,6 +134,37 @@ func TestAProcessGetsFewOfTheMessagesThatItDoesNotWant(t *testing.T) {
 	tagged.expect(t, "hers")
 	if got := h.Stats().Received - before; got > others*rounds/100 {
 		t.Errorf("it got %d of %d messages", got, others*rounds)
+	}
+}
+
+// A recorder has each push in RESP3.
+type recorder struct {
+	client
+	pushes []string
+}
+
+func (r *recorder) Push(_, messages []byte) bool {
+	r.pushes = append(r.pushes, string(messages))
+	return true
+}
+
+func TestAChannelsConsecutiveMessagesArePushedTogether(t *testing.T) {
+	h, r := &Hub{}, &recorder{}
+	l, s := &listener{hub: h}, h.NewSubscriber(r)
+	l.channels[Channel] = map[string]*topic{}
+	for _, name := range []string{"a", "b"} {
+		l.channels[Channel][name] = &topic{subscribers: map[*Subscriber]struct{}{s: {}}}
+	}
+	var want [4]string
+	for _, m := range []struct {
+		channel, text string
+		push          int
+	}{{"a", "1", 0}, {"a", "2", 0}, {"b", "3", 1}, {"a", "4", 2}, {"a", strings.Repeat("5", runBytes), 3}} {
+		l.deliver(&event.Message{Channel: []byte(m.channel), Text: []byte(m.text)})
+		want[m.push] += ">" + string(resp.AppendCommand(nil, "message", m.channel, m.text)[1:])
+	}
+	if l.push(); !slices.Equal(r.pushes, want[:]) || h.Stats().Delivered != 5 {
+		t.Errorf("%d messages came as %.100q", h.Stats().Delivered, r.pushes)
 	}
 }
 

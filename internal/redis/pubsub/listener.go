@@ -21,6 +21,8 @@ const (
 	retryPause = 20 * time.Millisecond
 	// After pushing burstBytes, a listener pauses, so that connections send them or charge them to the budget.
 	burstBytes, burstPause = 4 << 20, time.Millisecond
+	// A topic's consecutive messages are pushed together, until they come to runBytes.
+	runBytes = 4 << 10
 	// For unfilteredTime after a new topic, a listener takes all messages, so that the next ones need not wait for a request.
 	unfilteredTime = 50 * time.Millisecond
 )
@@ -48,7 +50,10 @@ type listener struct {
 	awaited chan struct{} // unless nil, closed once a prompt request is answered, or the listener fails
 
 	// These are its goroutine's.
-	matched      []*topic
+	matched []*topic
+	// resp2 and resp3 have the messages that wait to be pushed, which are all of one topic.
+	waiting      *topic
+	messages     int
 	resp2, resp3 []byte
 	pushedBytes  int
 }
@@ -113,6 +118,7 @@ func (l *listener) run(reader *published.Reader) {
 		select {
 		case <-ended:
 			err = reader.Take(&k.Result, h.Cluster.Map(), poll.Now(), l.deliver)
+			l.push()
 			if answered = prompt && k.Outcome == call.Answered; err == nil && k.Outcome != call.Answered {
 				time.Sleep(retryPause)
 			}
@@ -202,28 +208,43 @@ func (l *listener) topicsOf(topics []*topic, channel []byte, sharded bool) []*to
 	return topics
 }
 
+// deliver must be followed by push.
 func (l *listener) deliver(m *event.Message) {
 	l.matched = l.topicsOf(l.matched[:0], m.Channel, m.Sharded)
 	l.hub.received.Add(1)
 	for _, t := range l.matched {
+		if t != l.waiting || len(l.resp2)+len(m.Text) > runBytes {
+			l.push()
+		}
+		start := len(l.resp2)
 		if name := []byte(prefixes[t.kind] + "message"); t.kind == Pattern {
-			l.resp2 = resp.AppendCommand(l.resp2[:0], name, t.pattern, m.Channel, m.Text)
+			l.resp2 = resp.AppendCommand(l.resp2, name, t.pattern, m.Channel, m.Text)
 		} else {
-			l.resp2 = resp.AppendCommand(l.resp2[:0], name, m.Channel, m.Text)
+			l.resp2 = resp.AppendCommand(l.resp2, name, m.Channel, m.Text)
 		}
-		l.resp3 = append(append(l.resp3[:0], byte(resp.Push)), l.resp2[1:]...)
-		t.mu.Lock()
-		l.hub.delivered.Add(uint64(len(t.subscribers)))
-		for s := range t.subscribers {
-			if s.push(l.resp2, l.resp3); l.pushedBytes > burstBytes {
-				time.Sleep(burstPause)
-				l.pushedBytes = 0
-			}
-			l.pushedBytes += len(l.resp2)
-		}
-		t.mu.Unlock()
+		l.resp3 = append(append(l.resp3, byte(resp.Push)), l.resp2[start+1:]...)
+		l.waiting, l.messages = t, l.messages+1
 	}
-	if clear(l.matched); cap(l.resp2) > burstBytes/16 {
+	clear(l.matched)
+}
+
+// push gives the messages that wait to their topic's subscribers.
+func (l *listener) push() {
+	t := l.waiting
+	if t == nil {
+		return
+	}
+	t.mu.Lock()
+	l.hub.delivered.Add(uint64(l.messages * len(t.subscribers)))
+	for s := range t.subscribers {
+		if s.push(l.resp2, l.resp3); l.pushedBytes > burstBytes {
+			time.Sleep(burstPause)
+			l.pushedBytes = 0
+		}
+		l.pushedBytes += len(l.resp2)
+	}
+	t.mu.Unlock()
+	if l.waiting, l.messages, l.resp2, l.resp3 = nil, 0, l.resp2[:0], l.resp3[:0]; cap(l.resp2) > burstBytes/16 {
 		l.resp2, l.resp3 = nil, nil
 	}
 }
