@@ -33,6 +33,16 @@ On six cores the cluster was still not ready after 90 s, as no cell quiesces bef
 
 **The aim of 2.5 cores is missed.** 24 nodes with only six shards took 0.73 cores, so 96 need 2.9 before they hold anything. That is some 170 wake-ups a second for each, half of whose cost is in the kernel.
 
+In the simulation, with four regions and about a shard for each node, `TestANodesFramesDoNotGrowWithTheCluster` pauses a region of an idle cluster:
+
+| Nodes | Shards | The most frames that any node sends in a second | Every lane has been taken over |
+|--:|--:|--:|--:|
+| 32 | 32 | 161 | 1.36 s |
+| 96 | 98 | 193 | 1.40 s |
+| 1,000 | 1,024 | 204 | 1.40 s |
+
+Gossip draws its partners at random, which is likely why the most among more nodes is higher. The last run took 17 minutes and 12 GB to get that far, and was stopped before the region's return and the final checks.
+
 ## What went wrong
 
 - The directory's manager counts on a claim at every tick, and a quiescent leader's lease seemed to have ended.

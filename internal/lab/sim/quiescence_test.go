@@ -111,7 +111,7 @@ func TestAQuiescentLeaderIsReplacedWithinASecond(t *testing.T) {
 	})
 }
 
-// The largest takes minutes and 8 GB, so it runs only with -thousand.
+// The largest takes over 20 minutes and 12 GB, so it runs only with -thousand.
 func TestANodesFramesDoNotGrowWithTheCluster(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it simulates 96 nodes")
