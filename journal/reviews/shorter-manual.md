@@ -20,6 +20,6 @@ These were mended:
 - `monitoring.md` spoke of "those reads", whose row had been cut.
 - An import's message on tags without keys could not be parsed at first reading.
 
-The details had been cut out of the pages by a script. About 110 edits gave sentences their subjects back, or took out what the user's page already says. Two paragraphs ended in a colon before nothing, and two lists had lost their openings. The page on shards was being rewritten, and was left alone.
+The details had been cut out of the pages by a script. About 110 edits gave sentences their subjects back, or took out what the user's page already says. Two paragraphs ended in a colon before nothing, and two lists had lost their openings.
 
 `TestTheManualsShellExamples` now runs each shell example that addresses `homestead dev`, and fails if the manual gains one that it does not run. It leaves out the transcripts, such as the feed's and pub/sub's.

@@ -15,6 +15,7 @@ The source's were sought with 30,000 random writes of about 150 forms, with one 
 | `PFDEBUG TODENSE`, and Redis 8's `XCFGSET` | The three above, and Redis 8.8 | Silent | The same, as they are not listed. |
 | `DEBUG`, `CLUSTER FLUSHSLOT`, `MIGRATE`, modules, later releases' commands, Redis 6.0 | Only as counts in a unit test | | The same |
 | Groups' commands and `XSETID` | All six below | Silent | Those streams were read again already. |
+| A replica that is the source syncs afresh, with `repl-diskless-load swapdb` | Valkey 9.1, Redis 6.2.6, 7.0 and 8.8, once each | Announced as a flush | The import starts again, as it did. |
 | All other writes | Valkey 9.1, Redis 6.2.6, 7.0, 7.2, 7.4 and 8.8 | Announced. `ZRANGESTORE` crashed 6.2.6, and was left out there. Valkey 7 and 8 were not to be had, and are taken to be like Redis 7.2 and Valkey 9. | Trusted |
 | Another client of the cluster | Seven kinds of change, in `TestACutOverReadsLittleAndMissesNothing` | Announced. By reading, every save and deletion writes the key's record to the log. | Trusted |
 | An operator gives the cluster's data up | `TestACutOverMissesNoCopyThatWasGivenUp` | The stream ends, and every key is compared. | Unchanged |
