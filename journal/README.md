@@ -223,6 +223,7 @@ This index is generated from the files' titles, by `go test ./test/manual -updat
 - [An order gave up a backup that had just been restored](bugs/backups/order-passes-over-a-restore.md)
 - [Two runs of one restore got in each other's way](bugs/backups/overlapping-restores.md)
 - [A paused restore overwrote later writes](bugs/backups/paused-restore-overwrites-writes.md)
+- [Pruning keeps a killed writer's journal for a day](bugs/backups/prune-keeps-a-killed-writers-journal.md)
 - [Pruning stuck where deleting a missing object gives 404](bugs/backups/pruning-sticks-on-google.md)
 - [Pruning deleted the moment that a restore was reading](bugs/backups/pruning-stops-a-long-restore.md)
 - [Pruning deleted the last moment that all shards had](bugs/backups/pruning-takes-the-latest-moment.md)
