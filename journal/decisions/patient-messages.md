@@ -26,6 +26,24 @@ The last exposed an older fault. A large entry that had left the cache was read 
 
 In the simulation, 500 travellers' writes a second added 245 syncs and 1,370 frames to twelve busy nodes. They now add no sync and 760 frames.
 
+## On slow machines
+
+Where a commit outlasts a beat, two rules added frames just when they cost most. A third member's batch counted as urgent if it was not yet committed, though a hedge would follow it anyway. And a partner's late batch got a round of its own, which gains little beside such a commit. It now waits for a beat that is within half a commit.
+
+One run of the shop changed the setting every 0.2 s, on a crowded host. These are of 23 spells each, in the burst.
+
+| | Frames a second | Cores | Mean time abroad, beyond the round trip, ms |
+|---|--:|--:|--:|
+| Before | 14,700 | 8.93 | 8.5 |
+| The batch stays patient | 13,500 | 8.89 | 8.6 |
+| **And the late batch waits** | 12,900 | 8.78 | 8.7 |
+
+Before the burst nothing changed.
+
+## Ticks
+
+Beacons fall on a beat. So one round in 25 sent its append after three beacons, two far batches and the heartbeats, which in one trace took 1.6 ms. A busy node now sends what a commit waits for, begins its sync, and only then ticks and sends the rest. The host was too crowded to time that.
+
 ## Clients
 
 A busy reactor used to pause for 0.25 ms after a pass, deaf to everything. That delayed each of a commit's four hops, so the pause could not be longer. Peers, timers and the log's signal now have an epoll set of their own, inside the one with the clients. A reactor that has just served clients sleeps on the inner set.
@@ -44,3 +62,23 @@ The cost falls on a client that awaits each read before it sends the next. So th
 ## Copies
 
 A message was encoded into its shard's buffer, copied to its frame, and copied again to the socket's buffer. The first buffer dated from when shards ran on other threads. Now it is encoded in its frame, which without TLS goes to the kernel as it is. A frame that one read brings whole is not cleared before it is filled. By the profile, those were 0.9% of the CPU.
+
+## The scheduler
+
+Go's scheduler took 5 to 6% of the CPU. A trace of the runtime showed 450 sleeps a second on a node, over half of them in the pacing of checkpoints and merges. Each wakes three or four threads. Those now sleep in the kernel, on their own thread.
+
+That took 5.82 cores to 5.66 before the burst, and 8.57 to 8.31 in it, at 300,000 operations a second. The trial changed the gauge of stalls and the emulated disk in the same way. They stay as they were, so the gain is less. The gauge would wake the runtime's monitor on a quiet node, and the emulator must not get cheaper than a disk.
+
+## What failed, or was not built
+
+The trials changed their setting every 0.2 s within a run of the shop, on a crowded host. None was committed.
+
+| Idea | Result |
+|---|---|
+| Kernel slices of 0.1 or 0.5 ms for the reactors and the log's thread | Commits took 3.7 ms against 4.1 before the burst, and 8.5 either way in it. It may pay on machines that are full of checkpoints, which was not tried. |
+| Pin the first reactor to a core | The same CPU, so cold caches do not come from moving. Commits took a fifth less, but only as the kernel had put busy threads together. |
+| [Keep a reactor on its thread](one-round-a-beat.md#what-failed), again | 2% fewer context switches, and the same CPU. |
+| Send a frame once, over UDP, or its TCP copy late | Not built. By the profile it saves 2 to 2.5%. But two copies also cut the jitter. With one, by arithmetic, a fifth of the partner's batches would miss their beat instead of one in 25. That costs half the gain, or else 0.7 ms of every write for a wider hop. |
+| Less parity where loss is low | Not built: 0.3%. Coding whole vectors halved the time for a large frame instead, from 7.2 to 3.3 µs for 80 kB. |
+
+**The aim was to halve what rounds, frames and syncs cost, and that is missed.** By the profiles it fell by about a fifth. I had expected frames to cost by their number. But with a fifth fewer, sending took only a tenth less: about half of it goes by the bytes, and eleven copies still have to get those.

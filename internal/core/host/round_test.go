@@ -115,3 +115,13 @@ func expectSyncToWaitFor(t *testing.T, neighbour origin) {
 		t.Fatal("the sync waits although all have sent")
 	}
 }
+
+func TestWhereCommitsOutlastTwoBeatsALateBatchWaitsForTheNext(t *testing.T) {
+	now := time.Hour
+	r := round{width: minWidth, beatAt: now + 3*ms, owedUntil: now + 8*minWidth}
+	for commitTime, want := range map[time.Duration]time.Duration{3 * ms: now, 2 * minWidth: r.beatAt} {
+		if r.commitTime = commitTime; r.proposeAt(cell.Awaited, now) != want {
+			t.Errorf("with commits of %v, it waits for %v", commitTime, r.proposeAt(cell.Awaited, now)-now)
+		}
+	}
+}

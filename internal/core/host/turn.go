@@ -215,7 +215,7 @@ func (p *Part) join(s *shard, now time.Duration) {
 		h.log.heard(origin{r.heardFrom, p.number}, musterTime, now)
 	}
 	if r.proposed {
-		s.proposedAt, p.wrote = now, p.wrote || r.proposedWrites
+		s.proposedAt, p.wrote, p.round.commitTime = now, p.wrote || r.proposedWrites, r.commitTime
 		h.log.heard(origin{h.cfg.Self.ID, p.number}, ownPatience(r.commitTime), now)
 	}
 	if s.scouts {
