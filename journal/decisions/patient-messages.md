@@ -81,4 +81,20 @@ The trials changed their setting every 0.2 s within a run of the shop, on a crow
 | Send a frame once, over UDP, or its TCP copy late | Not built. By the profile it saves 2 to 2.5%. But two copies also cut the jitter. With one, by arithmetic, a fifth of the partner's batches would miss their beat instead of one in 25. That costs half the gain, or else 0.7 ms of every write for a wider hop. |
 | Less parity where loss is low | Not built: 0.3%. Coding whole vectors halved the time for a large frame instead, from 7.2 to 3.3 µs for 80 kB. |
 
-**The aim was to halve what rounds, frames and syncs cost, and that is missed.** By the profiles it fell by about a fifth. I had expected frames to cost by their number. But with a fifth fewer, sending took only a tenth less: about half of it goes by the bytes, and eleven copies still have to get those.
+## What it came to
+
+**The aim was to halve what rounds, frames and syncs cost. It fell by 13%.** These are cores in `perf` profiles of 13 s of the shop, half of them in the burst, one run of each build in turn on a crowded host. `perf` itself inflates every sleep.
+
+| | Before | After |
+|---|--:|--:|
+| Raft, lanes and host | 0.79 | 0.75 |
+| Reactors' sleeps and polling | 0.61 | 0.57 |
+| Sending | 0.55 | 0.46 |
+| The log and its thread | 0.50 | 0.47 |
+| Receiving, with the emulated network | 0.46 | 0.39 |
+| Go's scheduler | 0.38 | 0.22 |
+| All of those | 3.30 | 2.86 |
+
+In another pair of runs, frames fell from 17,500 a second to 13,400, syncs from 2,770 to 2,250, and context switches from 52,300 to 37,500. Changes to storage share in the last, and in the scheduler's gain.
+
+I had expected costs to follow those counts. But much of the rest goes by the bytes, which eleven copies still have to get. And no function stands out: each runs on cold caches, and takes several times what its benchmark does.
