@@ -97,6 +97,8 @@ Unpipelined, over 5,000 connections, `--any-node` had cost 1.25 times the direct
 
 **A `GET` over 2,000 connections** took 23.8 µs in five turns on crowded cores, against Valkey's 19.5 and the echo server's 13.9. So it is still behind. No function of ours has over 1.5% of it, and the largest are the lookup's misses of the cache.
 
+The script `unpipelined_costs_more.py` still fails. Two runs on a crowded host served 117,272 and 119,796 of the 120,000 requests a second that it offers. It was not run on a quiet host.
+
 ## Each family of commands
 
 One shard on two regions, with 16 connections in pipelines of 16, on four crowded cores. Figures are µs of all servers' CPU for a request, from half a second each, so only factors of two count. Writes pay for six copies, and Valkey's for one without a log. Large collections have 2,000 members.

@@ -52,6 +52,17 @@ func sweep(t *testing.T, script func(*world), required ...string) {
 	}
 }
 
+// expectFailure plays seeds from some first one, until a known bug shows.
+func expectFailure(t *testing.T, bug string, first uint64, script func(*world)) {
+	knownbug.Expect(t, bug, func(t testing.TB) {
+		for seed := first; seed < first+10_000; seed++ {
+			if w := play(seed, script); w.failure != nil {
+				t.Fatalf("seed %d, %v", seed, w.failure)
+			}
+		}
+	})
+}
+
 // keyIn returns the n'th hash tag of a shard.
 func (w *world) keyIn(shard, n int) string {
 	for i := 0; ; i++ {
@@ -247,19 +258,12 @@ func TestALeadThatComesStraightBackReordersNoWrite(t *testing.T) {
 }
 
 func TestLeadsThatMoveToAndFroReorderNoWrite(t *testing.T) {
-	knownbug.Expect(t, "leads-that-move-twice", func(t testing.TB) {
-		for seed := uint64(498); seed < 20_000; seed++ { // about one in 500 shows it
-			w := play(seed, func(w *world) {
-				c := w.startWriters("ioredis")[0]
-				w.callTime = 200 * step
-				for range 40 {
-					[]func(){w.emptyNode, w.moveLead, c.fetchMap}[w.random.IntN(3)]()
-					w.run(w.upTo(time.Second))
-				}
-			})
-			if w.failure != nil {
-				t.Fatalf("seed %d, %v", seed, w.failure)
-			}
+	expectFailure(t, "leads-that-move-twice", 498, func(w *world) { // about one seed in 500 shows it
+		c := w.startWriters("ioredis")[0]
+		w.callTime = 200 * step
+		for range 40 {
+			[]func(){w.emptyNode, w.moveLead, c.fetchMap}[w.random.IntN(3)]()
+			w.run(w.upTo(time.Second))
 		}
 	})
 }
@@ -334,14 +338,18 @@ func TestADrainedNodeSendsAwayWhoeverWouldNotLeave(t *testing.T) {
 }
 
 func TestCallersThatShareIoredisKeepTheirWatches(t *testing.T) {
-	sweep(t, func(w *world) {
+	share := func(w *world, fault func()) {
 		c := w.newClient("ioredis")
 		c.tidy = true
 		for i := range 3 {
 			w.spawn(nil, func(t *task) { c.checkOut(t, w.keyIn(0, i)) })
 		}
-		w.run(10 * time.Second)
-	}, "came without a WATCH")
+		w.disturb(10*time.Second, fault)
+	}
+	sweep(t, func(w *world) { share(w, func() {}) }, "came without a WATCH")
+	t.Run("as leads move", func(t *testing.T) {
+		expectFailure(t, "watches-that-seeds-unguarded", 0, func(w *world) { share(w, w.moveLead) })
+	})
 }
 
 func TestNoTransactionRunsWithoutItsWatch(t *testing.T) {

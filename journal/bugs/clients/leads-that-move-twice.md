@@ -13,7 +13,7 @@ A Node.js client that is turned to a new primary may have earlier requests at th
 
 ## What is left
 
-With leads that move about twice a second, one seed in 500 still reorders a write. In those that I traced before the last fix, the client had requests under way at two nodes, and the shard had moved again. The nodes cannot tell which of two connections a client used first, nor even that they are one client's. Valkey Cluster can reorder such writes at any single move. A lead [stays put for much longer](../../decisions/leads-that-flap.md) unless its node fails.
+With leads that move about twice a second, one seed in 500 still reorders a write. In the one that I traced, the client had requests under way at two nodes, and the shard came back to the first. After 3 s of waiting, the later request ran. It was not refused because the other node did not report the earlier writes: their connection had already ended its own wait for that shard. The nodes cannot tell which of two connections a client used first, nor even that they are one client's. Valkey Cluster can reorder such writes at any single move. A lead [stays put for much longer](../../decisions/leads-that-flap.md) unless its node fails.
 
 The test also assumes that a slow link delays all of a client's connections alike. No node can wait for a request that one connection alone holds back.
 

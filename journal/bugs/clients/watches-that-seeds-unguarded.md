@@ -12,4 +12,4 @@
 
 **Left.** Callers that share one ioredis can still lose a displaced `WATCH` if its slot moves, as only its connection knows of it. They can on Valkey too, where any `EXEC` ends every caller's.
 
-**Tests.** `TestNoTransactionRunsWithoutItsWatch` and `TestCallersThatShareIoredisKeepTheirWatches`.
+**Tests.** `TestNoTransactionRunsWithoutItsWatch` and `TestCallersThatShareIoredisKeepTheirWatches`, whose last part is expected to fail.
