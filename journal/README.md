@@ -285,6 +285,7 @@ This index is generated from the files' titles, by `go test ./test/manual -updat
 - [An `EXEC` that was sent again had no `WATCH`](bugs/clients/a-resent-exec-had-no-watch.md)
 - [Another client's `WATCH` used up a lost one](bugs/clients/a-rivals-watch-used-up-a-lost-one.md)
 - [A second `WATCH` hid a lost one](bugs/clients/a-second-watch-hid-a-lost-one.md)
+- [A stop makes the refusal of a parted transaction late](bugs/clients/a-stop-delays-a-parted-transaction.md)
 - [A clean stop can deadlock a program with redis-py's asyncio cluster client](bugs/clients/a-stop-freezes-asyncio.md)
 - [A clean stop made redis-py's asyncio client write twice, and drop its `WATCH`](bugs/clients/a-stop-repeats-asyncio-writes.md)
 - [A clean stop split a pipeline of redis-py, and its `DEL` erased its later writes](bugs/clients/a-stop-splits-a-redis-py-pipeline.md)
