@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"runtime"
 	"runtime/debug"
 	"syscall"
 
@@ -16,6 +17,8 @@ import (
 )
 
 func main() {
+	// A busy node allocates so many frames that Go's sample of every 512 KiB takes 0.3 to 0.5% of its time.
+	runtime.MemProfileRate = 4 << 20
 	// The first signal asks for a clean stop; a second one ends the process.
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop)
