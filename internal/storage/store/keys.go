@@ -13,7 +13,7 @@ func (sh *Bank) ApplyCounted(effects []byte, change keycount.Count) error {
 	return sh.applyCounted(effects, change, false)
 }
 
-// ApplyForeign is ApplyCounted for the writes of users whom another region serves. Once saved, their history leaves memory.
+// ApplyForeign is ApplyCounted for the writes of users whom another region serves. Once saved, the values of their history leave memory.
 func (sh *Bank) ApplyForeign(effects []byte, change keycount.Count) error {
 	return sh.applyCounted(effects, change, true)
 }

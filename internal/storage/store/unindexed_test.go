@@ -116,6 +116,21 @@ func expectOrder(t *testing.T, sh *Bank, key []byte, want string) {
 	}
 }
 
+func TestALeaderRemembersThatAnotherRegionsKeyLeftHistory(t *testing.T) {
+	m := &market{Bank: openShard(NewMemory(), testSlots)}
+	m.SetWarm(true)
+	cart := Write{Slot: testSlots.First, Space: History, Key: userKey(0, "cart")}
+	put := appendPut(nil, cart.Slot, cart.Space, cart.Key, []byte(noise(600)))
+	for i, effects := range [][]byte{put, AppendDelete(nil, cart), put} {
+		check(m.ApplyForeign(effects, keycount.Count{}))
+		check(m.Freeze(nil).Write())
+		found, loads := m.find(0, "cart")
+		if deleted := i == 1; found == deleted || deleted && len(loads) > 0 {
+			t.Errorf("after write %d, the key is found: %v, after %v", i, found, loads)
+		}
+	}
+}
+
 func TestALeaderKeepsOnlyItsOwnUsersHistory(t *testing.T) {
 	m := &market{Bank: openShard(NewMemory(), testSlots)}
 	m.SetWarm(true)
