@@ -144,6 +144,7 @@ This index is generated from the files' titles, by `go test ./test/manual -updat
 
 ## Measurements
 
+- [What fills a node's memory and files in the shop](measurements/a-nodes-memory.md)
 - [The baseline, timed against later versions](measurements/baseline.md)
 - [What a request costs between its socket and the log](measurements/cost-of-a-request.md)
 - [What a write and a round cost](measurements/cost-of-a-write.md)
