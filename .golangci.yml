@@ -24,6 +24,20 @@ linters:
             - { pkg: github.com/homestead-db/homestead/internal/sys/poll, desc: the node drives the core }
             - { pkg: github.com/homestead-db/homestead/internal/sys/alarm, desc: the node drives the core }
             - { pkg: github.com/homestead-db/homestead/internal/node, desc: the node drives the core }
+        below-core:
+          files: ["**/internal/data/**", "**/internal/base/**", "!$test"]
+          deny:
+            - { pkg: github.com/homestead-db/homestead/internal/core, desc: it builds on this folder }
+        below-redis:
+          files: ["**/internal/core/**", "**/internal/data/**", "**/internal/storage/**", "**/internal/base/**", "!$test"]
+          deny:
+            - { pkg: github.com/homestead-db/homestead/internal/redis, desc: it builds on this folder }
+            - { pkg: github.com/homestead-db/homestead/internal/backup, desc: it builds on this folder }
+            - { pkg: github.com/homestead-db/homestead/internal/transfer, desc: it builds on this folder }
+        below-transfer:
+          files: ["**/internal/backup/**", "**/internal/redis/**", "!$test"]
+          deny:
+            - { pkg: github.com/homestead-db/homestead/internal/transfer, desc: it builds on this folder }
     forbidigo:
       analyze-types: true
       forbid:

@@ -12,7 +12,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/homestead-db/homestead/internal/redis/resp"
+	"github.com/homestead-db/homestead/internal/base/resp"
 )
 
 const (

@@ -18,10 +18,10 @@ import (
 	"github.com/redis/go-redis/v9"
 	"github.com/spf13/cobra"
 
+	"github.com/homestead-db/homestead/internal/backup/load"
 	"github.com/homestead-db/homestead/internal/node/config"
 	"github.com/homestead-db/homestead/internal/node/status"
 	"github.com/homestead-db/homestead/internal/transfer/ingest"
-	"github.com/homestead-db/homestead/internal/transfer/load"
 )
 
 const sourcePasswordVariable = "HOMESTEAD_SOURCE_PASSWORD"

@@ -12,9 +12,9 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
+	"github.com/homestead-db/homestead/internal/backup/load"
 	"github.com/homestead-db/homestead/internal/lab/knownbug"
 	"github.com/homestead-db/homestead/internal/lab/valkeytest"
-	"github.com/homestead-db/homestead/internal/transfer/load"
 )
 
 const mayHaveGoneBack = "has restarted or is another server"

@@ -11,11 +11,11 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
+	"github.com/homestead-db/homestead/internal/backup/load"
 	"github.com/homestead-db/homestead/internal/lab/dev"
 	"github.com/homestead-db/homestead/internal/lab/dev/devtest"
 	"github.com/homestead-db/homestead/internal/storage/bucket/buckettest"
 	"github.com/homestead-db/homestead/internal/transfer/ingest"
-	"github.com/homestead-db/homestead/internal/transfer/load"
 )
 
 func TestAnImportFromHomesteadTakesWaitingSendsAndOnceIDs(t *testing.T) {

@@ -20,8 +20,8 @@ import (
 	"github.com/redis/go-redis/v9"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/homestead-db/homestead/internal/base/resp"
 	"github.com/homestead-db/homestead/internal/lab/valkeytest"
-	"github.com/homestead-db/homestead/internal/redis/resp"
 )
 
 var subscribersFlag = flag.Int("subscribers", 100_000, "connections in BenchmarkPubSub, which share a channel for each of 100,000 users")

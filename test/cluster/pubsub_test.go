@@ -12,9 +12,9 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
+	"github.com/homestead-db/homestead/internal/base/resp"
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/lab/dev/devtest"
-	"github.com/homestead-db/homestead/internal/redis/resp"
 )
 
 // subscribe returns a connection that has been confirmed, and that nothing opens again.

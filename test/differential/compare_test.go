@@ -9,7 +9,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/homestead-db/homestead/internal/redis/resp"
+	"github.com/homestead-db/homestead/internal/base/resp"
 )
 
 // A referee repeats each of Homestead's requests on Valkey.

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/homestead-db/homestead/internal/redis/command"
+	"github.com/homestead-db/homestead/internal/data/command"
 )
 
 // streamGrammar has each command as often as it is to be drawn. Nothing in it depends on the clock,

@@ -15,10 +15,10 @@ import (
 	"time"
 
 	"github.com/homestead-db/homestead/internal/base/partition"
+	"github.com/homestead-db/homestead/internal/base/resp"
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/lab/bench"
 	"github.com/homestead-db/homestead/internal/lab/bench/driver"
-	"github.com/homestead-db/homestead/internal/redis/resp"
 )
 
 // A family is the commands on one kind of value. In each, KEY stands for a key, NAME and RANK for

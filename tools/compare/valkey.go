@@ -3,7 +3,7 @@ package main
 import (
 	"os/exec"
 
-	"github.com/homestead-db/homestead/internal/redis/resp"
+	"github.com/homestead-db/homestead/internal/base/resp"
 )
 
 // valkey syncs its append-only file on the primary and the replicas that count.

@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
-	"github.com/homestead-db/homestead/internal/redis/command"
+	"github.com/homestead-db/homestead/internal/data/command"
 )
 
 // UnderWay returns those of some sends that are for a chosen partition, and that it has yet to run. It reads only their receivers.

@@ -9,8 +9,8 @@ import (
 	"testing"
 
 	"github.com/homestead-db/homestead/internal/base/wire"
-	"github.com/homestead-db/homestead/internal/redis/command"
-	"github.com/homestead-db/homestead/internal/redis/rdb"
+	"github.com/homestead-db/homestead/internal/data/command"
+	"github.com/homestead-db/homestead/internal/data/rdb"
 	"github.com/homestead-db/homestead/internal/storage/bucket"
 )
 

@@ -7,8 +7,8 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
-	"github.com/homestead-db/homestead/internal/redis/event"
-	"github.com/homestead-db/homestead/internal/transfer/load"
+	"github.com/homestead-db/homestead/internal/backup/load"
+	"github.com/homestead-db/homestead/internal/data/event"
 )
 
 // A cluster's fence keeps clients away from before a whole restore has found it empty until every shard is done.

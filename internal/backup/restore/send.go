@@ -10,9 +10,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/homestead-db/homestead/internal/backup/archive"
-	"github.com/homestead-db/homestead/internal/redis/command"
+	"github.com/homestead-db/homestead/internal/backup/load"
+	"github.com/homestead-db/homestead/internal/data/command"
 	"github.com/homestead-db/homestead/internal/storage/store"
-	"github.com/homestead-db/homestead/internal/transfer/load"
 )
 
 // These bound each piece of a user who is written in several.

@@ -6,8 +6,8 @@ import (
 	"slices"
 
 	"github.com/homestead-db/homestead/internal/backup/archive"
-	"github.com/homestead-db/homestead/internal/redis/command"
-	"github.com/homestead-db/homestead/internal/transfer/load"
+	"github.com/homestead-db/homestead/internal/backup/load"
+	"github.com/homestead-db/homestead/internal/data/command"
 )
 
 // A send is any command, so nobody knows its inverse, or which keys paid for it. To take one side back would

@@ -1,6 +1,6 @@
 package call
 
-import "github.com/homestead-db/homestead/internal/redis/resp"
+import "github.com/homestead-db/homestead/internal/base/resp"
 
 // Failed reports whether the reply is an error.
 func (r *Result) Failed() bool {

@@ -3,9 +3,9 @@ package call
 import (
 	"time"
 
+	"github.com/homestead-db/homestead/internal/base/resp"
 	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/core/lane"
-	"github.com/homestead-db/homestead/internal/redis/resp"
 )
 
 // TokenAhead is the error for a session that has seen entries which no region has. That

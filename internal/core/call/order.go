@@ -1,6 +1,6 @@
 package call
 
-import "github.com/homestead-db/homestead/internal/redis/resp"
+import "github.com/homestead-db/homestead/internal/base/resp"
 
 // OrderResult answers an operator's order, which a cell that was not waiting for it has not taken.
 func OrderResult(taken bool) Result {

@@ -3,7 +3,7 @@ package cell
 import (
 	"time"
 
-	"github.com/homestead-db/homestead/internal/redis/command"
+	"github.com/homestead-db/homestead/internal/data/command"
 )
 
 // VoidLeases gives up all that the replica holds for a limited time, and asks for it

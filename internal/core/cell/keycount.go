@@ -4,8 +4,8 @@ import (
 	"errors"
 	"time"
 
-	"github.com/homestead-db/homestead/internal/redis/command"
-	"github.com/homestead-db/homestead/internal/redis/resp"
+	"github.com/homestead-db/homestead/internal/base/resp"
+	"github.com/homestead-db/homestead/internal/data/command"
 	"github.com/homestead-db/homestead/internal/storage/keycount"
 	"github.com/homestead-db/homestead/internal/storage/store"
 )

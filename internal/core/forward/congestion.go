@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"github.com/homestead-db/homestead/internal/core/call"
-	"github.com/homestead-db/homestead/internal/redis/command"
+	"github.com/homestead-db/homestead/internal/data/command"
 )
 
 // A request of medium size is not judged against its link, which all shards share, and a channel cannot tell one that

@@ -83,19 +83,19 @@ func (s *State) Ancestry(earlier Date) *Ancestry {
 	for id := range s.Logs {
 		log := &s.Logs[id]
 		for _, start := range log.startsUpTo(log.Applied) {
-			if log.Modern.reaches(start.Position) {
-				a.lanes[id] = append(a.lanes[id], opening{start.Position, start.mark()})
+			if log.Modern.Reaches(start.Position) {
+				a.lanes[id] = append(a.lanes[id], opening{start.Position, markOf(start)})
 			}
 		}
 	}
 	return a
 }
 
-func (p Point) mark() TenureID {
+func markOf(p Point) TenureID {
 	var b [16]byte
 	binary.LittleEndian.PutUint64(b[:], uint64(p.Epoch))
 	binary.LittleEndian.PutUint64(b[8:], uint64(p.Term))
-	return TenureID(p.Epoch.era())<<markHashBits | max(1, TenureID(xxhash.Sum64(b[:]))%(1<<markHashBits))
+	return TenureID(p.Epoch.Era())<<markHashBits | max(1, TenureID(xxhash.Sum64(b[:]))%(1<<markHashBits))
 }
 
 // Mark returns that of an applied position, or of a later one in the same tenure.

@@ -83,7 +83,7 @@ func (e *Replicator) matched(t *track) Position {
 		return prev
 	}
 	// A log that ends in the same leader's entries lets an adoption go on from the last attempt.
-	if last := t.log.Last(); last == in.adopt.last.at(last.Position) {
+	if last := t.log.Last(); last == in.adopt.last.At(last.Position) {
 		prev = max(prev, last.Position)
 	}
 	return max(prev, e.finalAnywhere(t))

@@ -14,7 +14,7 @@ func TestAnOpeningReplacesAnEarlierLeadersWrite(t *testing.T) {
 		{Point: point(epoch, 2), Payload: []byte("never committed")},
 		{Point: point(epoch, 3), Payload: []byte("nor this")},
 	}, 1)
-	log.extend([]Entry{{Point: Point{epoch, 1, 2}, Opens: true}}, 2)
+	log.extend([]Entry{{Point: Point{Epoch: epoch, Term: 1, Position: 2}, Opens: true}}, 2)
 	if last := log.Last().Position; last != 2 || !log.cached(2).Opens {
 		t.Fatalf("the log ends at %d, and its second entry is %+v", last, log.cached(2))
 	}

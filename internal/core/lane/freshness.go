@@ -18,7 +18,7 @@ type freshness struct {
 	marks []mark
 }
 
-// mark is the owner's word that at some time the lane ended at some point.
+// markOf is the owner's word that at some time the lane ended at some point.
 type mark struct {
 	at   time.Duration
 	last Point

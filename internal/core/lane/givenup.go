@@ -15,7 +15,7 @@ import (
 func (s *State) MayHaveGivenUp(earlier *State) bool {
 	for id := range earlier.Logs {
 		log, last := &s.Logs[id], earlier.Logs[id].Last()
-		if !log.Holds(last) && (log.Promised >= last.Epoch.leap(0) || last.Epoch.FarAbove(log.Promised) || !s.HasEntries()) {
+		if !log.Holds(last) && (log.Promised >= last.Epoch.Leap(0) || last.Epoch.FarAbove(log.Promised) || !s.HasEntries()) {
 			return true
 		}
 	}

@@ -70,7 +70,7 @@ func (l *Log) Last() Point { return l.PointAt(l.last) }
 func (l *Log) PointAt(position Position) Point {
 	for i := len(l.starts) - 1; i >= 0; i-- {
 		if l.starts[i].Position <= position {
-			return l.starts[i].at(position)
+			return l.starts[i].At(position)
 		}
 	}
 	return Point{}
@@ -115,7 +115,7 @@ func (l *Log) extend(entries []Entry, source Source) {
 		if e.Position <= l.last {
 			continue
 		}
-		if e.Point != l.Last().at(e.Position) {
+		if e.Point != l.Last().At(e.Position) {
 			l.starts = append(l.starts, e.Point)
 		}
 		if l.last++; len(l.recent) == cap(l.recent) {

@@ -13,20 +13,17 @@ var modernOpening = []byte{5}
 
 func (e *Entry) modern() bool { return e.Opens && len(e.Payload) > 0 }
 
-// reaches reports whether a position is set, and no later than another.
-func (p Position) reaches(q Position) bool { return p != 0 && p <= q }
-
 func (s *State) overtaken(h Handoff) bool {
-	return h.bare() && s.Logs[h.Lane].Modern.reaches(h.Position)
+	return h.bare() && s.Logs[h.Lane].Modern.Reaches(h.Position)
 }
 
 // lost reports whether a handoff is gone, or may have been left out itself.
 func (s *State) lost(h Handoff) bool {
-	return s.overtaken(h) || h.bare() && s.Logs[h.Lane].Orphan.reaches(h.Position)
+	return s.overtaken(h) || h.bare() && s.Logs[h.Lane].Orphan.Reaches(h.Position)
 }
 
 // Orphaned reports whether the entry that a lane has just applied may write for partitions that never came to it.
 func (s *State) Orphaned(id ID) bool { return s.Logs[id].Orphan != 0 && s.Logs[id].Modern == 0 }
 
 // Modern reports whether an applied entry was written in format 5 or later.
-func (s *State) Modern(id ID, position Position) bool { return s.Logs[id].Modern.reaches(position) }
+func (s *State) Modern(id ID, position Position) bool { return s.Logs[id].Modern.Reaches(position) }

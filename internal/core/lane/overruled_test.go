@@ -68,7 +68,7 @@ func TestCellInDoubtIsNotStoppedByFoldersThatWereDeclaredLost(t *testing.T) {
 		mortal, e := &mortalCell{testCell: c}, c.replicator
 		e.env, e.peer(1).beacon.InDoubt = mortal, true
 		rival := c.log().PointAt(c.log().Final)
-		rival.Epoch = rival.Epoch.leap(1)
+		rival.Epoch = rival.Epoch.Leap(1)
 		if !e.stopIfOverruled(e.lanes[0], e.peer(1), rival) || (mortal.stopped == nil) != (declared != 0) {
 			t.Errorf("with an order in generation %d, the cell stopped with %v", declared, mortal.stopped)
 		}

@@ -13,9 +13,6 @@ import (
 // That date is on every letter. No lane gets a new owner without word from a cell that knows it, and any
 // cell proposes the date before the entries that come with it. So it is applied before the new history is.
 
-// A Date is in milliseconds since 1970, by the clock that the nodes agree on. Zero is none.
-type Date int64
-
 // Rollback is the record that a recovery may have gone on without confirmed writes.
 type Rollback struct{ At Date }
 

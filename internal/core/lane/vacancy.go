@@ -3,6 +3,7 @@ package lane
 import (
 	"slices"
 
+	"github.com/homestead-db/homestead/internal/base/lanepos"
 	"github.com/homestead-db/homestead/internal/base/topology"
 )
 
@@ -56,7 +57,7 @@ func (e *Replicator) StartEmpty(past Past) bool {
 		e.logger.Warn("starting the shard empty, on an operator's order")
 		if e.orders.startEmpty, e.orders.past = true, past; past != NeverBegun {
 			e.orders.startAbove = (restartEpoch + Epoch(e.env.Random())%restartEpoch).Next(e.self)
-			e.orders.startAbove += highBits(e.orders.startAbove.era())
+			e.orders.startAbove += lanepos.HighBits(e.orders.startAbove.Era())
 		}
 	}
 	return e.orders.startEmpty

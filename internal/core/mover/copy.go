@@ -5,7 +5,7 @@ import (
 
 	"github.com/homestead-db/homestead/internal/core/split"
 	"github.com/homestead-db/homestead/internal/core/stream"
-	"github.com/homestead-db/homestead/internal/redis/event"
+	"github.com/homestead-db/homestead/internal/data/event"
 	"github.com/homestead-db/homestead/internal/storage/store"
 )
 

@@ -3,10 +3,10 @@ package outbox
 import (
 	"time"
 
+	"github.com/homestead-db/homestead/internal/base/resp"
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/core/clock"
-	"github.com/homestead-db/homestead/internal/redis/event"
-	"github.com/homestead-db/homestead/internal/redis/resp"
+	"github.com/homestead-db/homestead/internal/data/event"
 )
 
 // Nothing else bounds a receiver's backlog, so the shard refuses clients' new sends to one that is far behind. Only the

@@ -2,7 +2,7 @@ package outbox
 
 import (
 	"github.com/homestead-db/homestead/internal/core/stream"
-	"github.com/homestead-db/homestead/internal/redis/event"
+	"github.com/homestead-db/homestead/internal/data/event"
 )
 
 // declareGap goes on from the present, and has each of a follower's streams give its readers an error.

@@ -4,11 +4,11 @@ import (
 	"time"
 
 	"github.com/homestead-db/homestead/internal/base/membership"
+	"github.com/homestead-db/homestead/internal/base/resp"
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/core/lane"
-	"github.com/homestead-db/homestead/internal/redis/event"
-	"github.com/homestead-db/homestead/internal/redis/resp"
+	"github.com/homestead-db/homestead/internal/data/event"
 )
 
 // The lane of a region that is added begins without a catalog, and an order may reach only some lanes. So the owner of

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/homestead-db/homestead/internal/base/partition"
-	"github.com/homestead-db/homestead/internal/redis/event"
+	"github.com/homestead-db/homestead/internal/data/event"
 )
 
 // A line has the sends for some receivers. The courier holds as many as it has room for, and leaves the rest in the store.

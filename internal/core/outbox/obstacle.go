@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/homestead-db/homestead/internal/core/call"
-	"github.com/homestead-db/homestead/internal/redis/command"
+	"github.com/homestead-db/homestead/internal/data/command"
 )
 
 // A step is given up once it has been refused for tooLargeTime as more than a link can carry. One that only

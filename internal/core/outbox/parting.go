@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"github.com/homestead-db/homestead/internal/core/lane"
-	"github.com/homestead-db/homestead/internal/redis/event"
+	"github.com/homestead-db/homestead/internal/data/event"
 )
 
 // A new member's log begins after its copy of the data, and the one that it replaces takes the earlier entries with it.

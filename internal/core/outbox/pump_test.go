@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"github.com/homestead-db/homestead/internal/core/stream"
-	"github.com/homestead-db/homestead/internal/redis/event"
+	"github.com/homestead-db/homestead/internal/data/event"
 )
 
 func TestOneOfTwoPumpsGoesOnIfEachIsAheadInALane(t *testing.T) {

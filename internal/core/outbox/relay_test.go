@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/homestead-db/homestead/internal/core/lane"
-	"github.com/homestead-db/homestead/internal/redis/event"
+	"github.com/homestead-db/homestead/internal/data/event"
 )
 
 type stoppedClock struct{ Env }

@@ -5,7 +5,7 @@ import (
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/core/lane"
 	"github.com/homestead-db/homestead/internal/core/split"
-	"github.com/homestead-db/homestead/internal/redis/event"
+	"github.com/homestead-db/homestead/internal/data/event"
 )
 
 func (r *Relay) takeSplit(id lane.ID, position lane.Position, record []byte) {

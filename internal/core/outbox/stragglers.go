@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/homestead-db/homestead/internal/core/stream"
-	"github.com/homestead-db/homestead/internal/redis/event"
+	"github.com/homestead-db/homestead/internal/data/event"
 )
 
 // A stream that takes little or nothing would fill its follower, and so hold up all the others. The pump on duty

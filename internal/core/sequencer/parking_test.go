@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"github.com/homestead-db/homestead/internal/core/call"
-	"github.com/homestead-db/homestead/internal/redis/command"
+	"github.com/homestead-db/homestead/internal/data/command"
 )
 
 // expensiveIncrement is a write that reads a counter, and needs a draft.

@@ -3,11 +3,11 @@ package sequencer
 import (
 	"time"
 
+	"github.com/homestead-db/homestead/internal/base/resp"
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/lane"
 	"github.com/homestead-db/homestead/internal/core/split"
-	"github.com/homestead-db/homestead/internal/redis/event"
-	"github.com/homestead-db/homestead/internal/redis/resp"
+	"github.com/homestead-db/homestead/internal/data/event"
 )
 
 // serves reports whether the lane may write to a slot. It stops with the entry that closes that, before any replica has applied it.

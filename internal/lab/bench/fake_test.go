@@ -13,8 +13,8 @@ import (
 	"time"
 
 	"github.com/homestead-db/homestead/internal/base/partition"
+	"github.com/homestead-db/homestead/internal/base/resp"
 	"github.com/homestead-db/homestead/internal/lab/bench/driver"
-	"github.com/homestead-db/homestead/internal/redis/resp"
 )
 
 // A flaw is one way in which the fake store misbehaves.

@@ -16,12 +16,12 @@ import (
 	"time"
 
 	"github.com/homestead-db/homestead/internal/base/partition"
+	"github.com/homestead-db/homestead/internal/base/resp"
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/lab/bench/driver"
 	"github.com/homestead-db/homestead/internal/lab/bench/ledger"
 	"github.com/homestead-db/homestead/internal/lab/bench/results"
 	"github.com/homestead-db/homestead/internal/lab/workload"
-	"github.com/homestead-db/homestead/internal/redis/resp"
 )
 
 var (

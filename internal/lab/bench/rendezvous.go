@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"github.com/homestead-db/homestead/internal/base/partition"
+	"github.com/homestead-db/homestead/internal/base/resp"
 	"github.com/homestead-db/homestead/internal/lab/bench/ledger"
 	"github.com/homestead-db/homestead/internal/lab/bench/results"
-	"github.com/homestead-db/homestead/internal/redis/resp"
 )
 
 // The parts of a run meet in the cluster that they measure, which is the one

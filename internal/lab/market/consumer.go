@@ -5,7 +5,7 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/homestead-db/homestead/internal/redis/resp"
+	"github.com/homestead-db/homestead/internal/base/resp"
 )
 
 // Group is the name of the consumers' group.

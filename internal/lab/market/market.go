@@ -11,8 +11,8 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/homestead-db/homestead/internal/redis/event"
-	"github.com/homestead-db/homestead/internal/redis/resp"
+	"github.com/homestead-db/homestead/internal/base/resp"
+	"github.com/homestead-db/homestead/internal/data/event"
 )
 
 const balanceKey, countKey, sentKey, receivedKey = "balance:", "count:", "sent:", "received:"

@@ -4,7 +4,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/homestead-db/homestead/internal/redis/resp"
+	"github.com/homestead-db/homestead/internal/base/resp"
 )
 
 func TestTheBooksShowEachFlaw(t *testing.T) {

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/homestead-db/homestead/internal/core/call"
+	events "github.com/homestead-db/homestead/internal/data/event"
 	"github.com/homestead-db/homestead/internal/lab/knownbug"
-	events "github.com/homestead-db/homestead/internal/redis/event"
 )
 
 func (w *world) throttleWest(bytesPerSecond int) (lift func()) {

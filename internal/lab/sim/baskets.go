@@ -7,10 +7,10 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/homestead-db/homestead/internal/base/resp"
 	"github.com/homestead-db/homestead/internal/core/call"
+	"github.com/homestead-db/homestead/internal/data/command"
 	"github.com/homestead-db/homestead/internal/lab/history"
-	"github.com/homestead-db/homestead/internal/redis/command"
-	"github.com/homestead-db/homestead/internal/redis/resp"
 )
 
 // basketItems are too many for a set to be stored in one piece, or filled in a brief run.

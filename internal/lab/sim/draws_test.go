@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"github.com/homestead-db/homestead/internal/core/call"
-	"github.com/homestead-db/homestead/internal/redis/command"
+	"github.com/homestead-db/homestead/internal/data/command"
 )
 
 func TestLocalReadsDrawAnewAfterTheirScratchIsCollected(t *testing.T) {

@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"github.com/homestead-db/homestead/internal/core/call"
-	"github.com/homestead-db/homestead/internal/redis/command"
+	"github.com/homestead-db/homestead/internal/data/command"
 )
 
 const erasedText = "Tulip-Street"

@@ -12,8 +12,8 @@ import (
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/core/cell"
 	"github.com/homestead-db/homestead/internal/core/lane"
+	events "github.com/homestead-db/homestead/internal/data/event"
 	"github.com/homestead-db/homestead/internal/lab/market"
-	events "github.com/homestead-db/homestead/internal/redis/event"
 )
 
 // nameIn returns a name that, with a suffix, is that of one of a shard's partitions.

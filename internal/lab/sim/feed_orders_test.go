@@ -9,12 +9,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/homestead-db/homestead/internal/base/resp"
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/core/outbox"
+	events "github.com/homestead-db/homestead/internal/data/event"
 	"github.com/homestead-db/homestead/internal/lab/market"
-	events "github.com/homestead-db/homestead/internal/redis/event"
-	"github.com/homestead-db/homestead/internal/redis/resp"
 	"github.com/homestead-db/homestead/internal/storage/headroom"
 )
 

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/homestead-db/homestead/internal/base/resp"
 	"github.com/homestead-db/homestead/internal/lab/history"
-	"github.com/homestead-db/homestead/internal/redis/resp"
 )
 
 // An order is long enough to be history. Its stub is a short, hot key that is written with it,

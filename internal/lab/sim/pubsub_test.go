@@ -8,11 +8,11 @@ import (
 	"time"
 
 	"github.com/homestead-db/homestead/internal/base/partition"
+	"github.com/homestead-db/homestead/internal/base/resp"
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/core/published"
-	"github.com/homestead-db/homestead/internal/redis/command"
-	events "github.com/homestead-db/homestead/internal/redis/event"
-	"github.com/homestead-db/homestead/internal/redis/resp"
+	"github.com/homestead-db/homestead/internal/data/command"
+	events "github.com/homestead-db/homestead/internal/data/event"
 )
 
 // A station publishes on one channel from any process, and has listeners at any. Each message is the number of its

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/homestead-db/homestead/internal/core/call"
+	"github.com/homestead-db/homestead/internal/data/command"
 	"github.com/homestead-db/homestead/internal/lab/market"
-	"github.com/homestead-db/homestead/internal/redis/command"
 )
 
 // scriptCall returns a MULTI with a script. Its reads use up a brief run, so the real clock has no say in where the script runs.

@@ -7,8 +7,8 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/homestead-db/homestead/internal/base/resp"
 	"github.com/homestead-db/homestead/internal/lab/history"
-	"github.com/homestead-db/homestead/internal/redis/resp"
 )
 
 // A shared partition also has a basket: a set that is filled and emptied in turn, beside a count of

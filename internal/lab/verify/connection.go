@@ -9,7 +9,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/homestead-db/homestead/internal/redis/resp"
+	"github.com/homestead-db/homestead/internal/base/resp"
 )
 
 const (

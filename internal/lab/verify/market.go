@@ -9,8 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/homestead-db/homestead/internal/base/resp"
 	"github.com/homestead-db/homestead/internal/lab/market"
-	"github.com/homestead-db/homestead/internal/redis/resp"
 )
 
 // Sends and feeds are checked outside the history, by package market.

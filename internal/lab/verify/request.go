@@ -7,8 +7,8 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/homestead-db/homestead/internal/base/resp"
 	"github.com/homestead-db/homestead/internal/lab/history"
-	"github.com/homestead-db/homestead/internal/redis/resp"
 )
 
 // A partition's journal is one string of ids, each entryBytes hexadecimal digits

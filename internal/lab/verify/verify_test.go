@@ -12,8 +12,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/homestead-db/homestead/internal/base/resp"
 	"github.com/homestead-db/homestead/internal/lab/history"
-	"github.com/homestead-db/homestead/internal/redis/resp"
 )
 
 // fakeStore is one map behind a lock, served as several regions. It keeps every

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/homestead-db/homestead/internal/core/outbox"
-	"github.com/homestead-db/homestead/internal/redis/event"
+	"github.com/homestead-db/homestead/internal/data/event"
 )
 
 func summarizeEvents(answers []Answer) (sum outbox.Status) {

@@ -14,7 +14,7 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/homestead-db/homestead/internal/redis/command"
+	"github.com/homestead-db/homestead/internal/data/command"
 )
 
 // A User is a name that clients can authenticate as. AUTH with only a password

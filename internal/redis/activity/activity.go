@@ -11,7 +11,7 @@ import (
 	"sync/atomic"
 
 	"github.com/homestead-db/homestead/internal/base/tally"
-	"github.com/homestead-db/homestead/internal/redis/command"
+	"github.com/homestead-db/homestead/internal/data/command"
 )
 
 // stripes keep reactors from sharing counters.

@@ -3,7 +3,7 @@ package closing
 import (
 	"time"
 
-	"github.com/homestead-db/homestead/internal/redis/command"
+	"github.com/homestead-db/homestead/internal/data/command"
 	"github.com/homestead-db/homestead/internal/redis/redirect"
 )
 

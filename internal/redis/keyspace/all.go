@@ -6,9 +6,9 @@ import (
 	"strings"
 
 	"github.com/homestead-db/homestead/internal/base/partition"
+	"github.com/homestead-db/homestead/internal/base/resp"
 	"github.com/homestead-db/homestead/internal/core/call"
-	"github.com/homestead-db/homestead/internal/redis/command"
-	"github.com/homestead-db/homestead/internal/redis/resp"
+	"github.com/homestead-db/homestead/internal/data/command"
 )
 
 // A Walk goes over all of a development cluster's keys, as this region has them, for KEYS and FLUSHALL.

@@ -5,8 +5,8 @@ import (
 
 	"github.com/klauspost/compress/s2"
 
+	"github.com/homestead-db/homestead/internal/base/resp"
 	"github.com/homestead-db/homestead/internal/base/ring"
-	"github.com/homestead-db/homestead/internal/redis/resp"
 )
 
 const (

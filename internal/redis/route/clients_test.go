@@ -7,8 +7,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/homestead-db/homestead/internal/base/resp"
 	"github.com/homestead-db/homestead/internal/base/topology"
-	"github.com/homestead-db/homestead/internal/redis/resp"
 )
 
 // This file models what cluster clients do behind their callers' backs, as their sources show it.

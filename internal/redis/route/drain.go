@@ -7,11 +7,11 @@ import (
 	"time"
 
 	"github.com/homestead-db/homestead/internal/base/partition"
+	"github.com/homestead-db/homestead/internal/base/resp"
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/redis/inbound"
 	"github.com/homestead-db/homestead/internal/redis/library"
 	"github.com/homestead-db/homestead/internal/redis/redirect"
-	"github.com/homestead-db/homestead/internal/redis/resp"
 )
 
 // Once a drain has ended, other nodes run the later requests of this one's clients. So each request that has been sent

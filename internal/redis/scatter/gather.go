@@ -5,9 +5,9 @@ import (
 	"fmt"
 
 	"github.com/homestead-db/homestead/internal/base/budget"
+	"github.com/homestead-db/homestead/internal/base/resp"
 	"github.com/homestead-db/homestead/internal/core/call"
-	"github.com/homestead-db/homestead/internal/redis/command"
-	"github.com/homestead-db/homestead/internal/redis/resp"
+	"github.com/homestead-db/homestead/internal/data/command"
 )
 
 // A Request is a command or a transaction that runs in parts. Finish must follow its use.

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/homestead-db/homestead/internal/core/call"
+	"github.com/homestead-db/homestead/internal/data/command"
 	"github.com/homestead-db/homestead/internal/redis/activity"
-	"github.com/homestead-db/homestead/internal/redis/command"
 )
 
 // Activity returns what the server's clients have been doing.

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/homestead-db/homestead/internal/redis/command"
+	"github.com/homestead-db/homestead/internal/data/command"
 )
 
 func TestAScriptWithoutKeysJoinsItsTransaction(t *testing.T) {

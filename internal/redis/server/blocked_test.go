@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/homestead-db/homestead/internal/core/call"
-	"github.com/homestead-db/homestead/internal/redis/command"
+	"github.com/homestead-db/homestead/internal/data/command"
 )
 
 // block sends requests on a new connection, and waits until the first has blocked.

@@ -8,10 +8,10 @@ import (
 	"strings"
 	"time"
 
+	"github.com/homestead-db/homestead/internal/base/resp"
+	"github.com/homestead-db/homestead/internal/data/command"
 	"github.com/homestead-db/homestead/internal/redis/access"
-	"github.com/homestead-db/homestead/internal/redis/command"
 	"github.com/homestead-db/homestead/internal/redis/library"
-	"github.com/homestead-db/homestead/internal/redis/resp"
 )
 
 // compatibleVersion is the version of Redis that clients should take this

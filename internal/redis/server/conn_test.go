@@ -12,9 +12,9 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/homestead-db/homestead/internal/base/resp"
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/redis/outbound"
-	"github.com/homestead-db/homestead/internal/redis/resp"
 )
 
 func TestPipelinedWritesWaitTogether(t *testing.T) {

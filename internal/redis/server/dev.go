@@ -5,9 +5,9 @@ import (
 	"strings"
 
 	"github.com/homestead-db/homestead/internal/base/partition"
-	"github.com/homestead-db/homestead/internal/redis/command"
+	"github.com/homestead-db/homestead/internal/base/resp"
+	"github.com/homestead-db/homestead/internal/data/command"
 	"github.com/homestead-db/homestead/internal/redis/keyspace"
-	"github.com/homestead-db/homestead/internal/redis/resp"
 )
 
 // walkAll runs KEYS, FLUSHALL and FLUSHDB, which test suites need, after the connection's earlier requests.

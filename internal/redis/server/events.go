@@ -7,8 +7,8 @@ import (
 
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/core/outbox"
+	"github.com/homestead-db/homestead/internal/data/command"
 	"github.com/homestead-db/homestead/internal/redis/access"
-	"github.com/homestead-db/homestead/internal/redis/command"
 )
 
 // admitSend checks the command in an HS.SEND, so that a mistake in it stops the transaction. It may rewrite the words.

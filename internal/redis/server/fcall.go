@@ -5,7 +5,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/homestead-db/homestead/internal/redis/command"
+	"github.com/homestead-db/homestead/internal/data/command"
 	"github.com/homestead-db/homestead/internal/redis/library"
 )
 

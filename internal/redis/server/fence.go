@@ -1,9 +1,9 @@
 package server
 
 import (
+	"github.com/homestead-db/homestead/internal/base/resp"
 	"github.com/homestead-db/homestead/internal/core/outbox"
 	"github.com/homestead-db/homestead/internal/redis/keyspace"
-	"github.com/homestead-db/homestead/internal/redis/resp"
 )
 
 // hsFence runs HS.FENCE.

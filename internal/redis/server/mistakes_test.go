@@ -6,7 +6,7 @@ import (
 
 	"github.com/homestead-db/homestead/internal/base/budget"
 
-	"github.com/homestead-db/homestead/internal/redis/command"
+	"github.com/homestead-db/homestead/internal/data/command"
 )
 
 func TestATransactionDoesNotOutliveAMistakeInIt(t *testing.T) {

@@ -1,8 +1,8 @@
 package server
 
 import (
+	"github.com/homestead-db/homestead/internal/base/resp"
 	"github.com/homestead-db/homestead/internal/redis/closing"
-	"github.com/homestead-db/homestead/internal/redis/resp"
 )
 
 // replyDropped holds for any request, as nothing says any more which replies are those of writes.

@@ -7,11 +7,11 @@ import (
 	"time"
 
 	"github.com/homestead-db/homestead/internal/base/budget"
+	"github.com/homestead-db/homestead/internal/base/resp"
 	"github.com/homestead-db/homestead/internal/core/call"
+	"github.com/homestead-db/homestead/internal/data/command"
 	"github.com/homestead-db/homestead/internal/redis/access"
-	"github.com/homestead-db/homestead/internal/redis/command"
 	"github.com/homestead-db/homestead/internal/redis/pubsub"
-	"github.com/homestead-db/homestead/internal/redis/resp"
 )
 
 // maxUnreadBytes of messages may wait for a subscriber.

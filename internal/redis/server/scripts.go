@@ -5,10 +5,10 @@ import (
 	"time"
 
 	"github.com/homestead-db/homestead/internal/base/partition"
+	"github.com/homestead-db/homestead/internal/base/resp"
+	"github.com/homestead-db/homestead/internal/data/command"
+	"github.com/homestead-db/homestead/internal/data/script"
 	"github.com/homestead-db/homestead/internal/redis/access"
-	"github.com/homestead-db/homestead/internal/redis/command"
-	"github.com/homestead-db/homestead/internal/redis/resp"
-	"github.com/homestead-db/homestead/internal/redis/script"
 )
 
 // Each process has its own scripts, as each node of a Valkey cluster does, and libraries send one

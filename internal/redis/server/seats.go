@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/homestead-db/homestead/internal/redis/resp"
+	"github.com/homestead-db/homestead/internal/base/resp"
 	"github.com/homestead-db/homestead/internal/sys/poll"
 )
 

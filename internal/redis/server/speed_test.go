@@ -8,9 +8,9 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/homestead-db/homestead/internal/base/resp"
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/core/lane"
-	"github.com/homestead-db/homestead/internal/redis/resp"
 )
 
 // An instantBackend answers without doing anything, to leave the server's cost.

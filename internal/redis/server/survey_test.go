@@ -3,8 +3,8 @@ package server
 import (
 	"testing"
 
+	"github.com/homestead-db/homestead/internal/base/resp"
 	"github.com/homestead-db/homestead/internal/core/call"
-	"github.com/homestead-db/homestead/internal/redis/resp"
 )
 
 func TestScanAsksTheHomeAboutKeysThatSeemOverdue(t *testing.T) {

@@ -6,8 +6,8 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/homestead-db/homestead/internal/base/resp"
 	"github.com/homestead-db/homestead/internal/base/topology"
-	"github.com/homestead-db/homestead/internal/redis/resp"
 )
 
 // A view is a part of a reply that is the same for every client.

@@ -9,7 +9,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/homestead-db/homestead/internal/redis/rdb"
+	"github.com/homestead-db/homestead/internal/data/rdb"
 )
 
 func TestLinesOfJSON(t *testing.T) {

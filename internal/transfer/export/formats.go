@@ -5,10 +5,10 @@ import (
 	"io"
 	"slices"
 
-	"github.com/homestead-db/homestead/internal/redis/rdb"
-	"github.com/homestead-db/homestead/internal/redis/resp"
+	"github.com/homestead-db/homestead/internal/backup/load"
+	"github.com/homestead-db/homestead/internal/base/resp"
+	"github.com/homestead-db/homestead/internal/data/rdb"
 	"github.com/homestead-db/homestead/internal/transfer/jsonl"
-	"github.com/homestead-db/homestead/internal/transfer/load"
 )
 
 // A Format writes one key, whose partition has some home.

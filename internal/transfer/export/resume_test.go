@@ -13,8 +13,8 @@ import (
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/core/stream"
-	"github.com/homestead-db/homestead/internal/redis/command"
-	"github.com/homestead-db/homestead/internal/redis/rdb"
+	"github.com/homestead-db/homestead/internal/data/command"
+	"github.com/homestead-db/homestead/internal/data/rdb"
 	"github.com/homestead-db/homestead/internal/storage/bucket/buckettest"
 	"github.com/homestead-db/homestead/internal/storage/store"
 )

@@ -8,9 +8,9 @@ import (
 	"strings"
 	"sync/atomic"
 
+	"github.com/homestead-db/homestead/internal/backup/load"
 	"github.com/homestead-db/homestead/internal/base/partition"
 	"github.com/homestead-db/homestead/internal/base/progress"
-	"github.com/homestead-db/homestead/internal/transfer/load"
 )
 
 // check reads the whole source, and lists what cannot be taken. It changes nothing.

@@ -9,9 +9,9 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/homestead-db/homestead/internal/backup/load"
 	"github.com/homestead-db/homestead/internal/base/progress"
-	"github.com/homestead-db/homestead/internal/redis/rdb"
-	"github.com/homestead-db/homestead/internal/transfer/load"
+	"github.com/homestead-db/homestead/internal/data/rdb"
 )
 
 // A comparison is what one walk has found, along with the notices that have come since it began. A nil one notes nothing.

@@ -5,7 +5,7 @@ import (
 	"context"
 	"errors"
 
-	"github.com/homestead-db/homestead/internal/transfer/load"
+	"github.com/homestead-db/homestead/internal/backup/load"
 )
 
 // copy brings the cluster in step with the source, keeps it so until any cut-over is asked for, and compares the two.

@@ -6,7 +6,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/homestead-db/homestead/internal/transfer/load"
+	"github.com/homestead-db/homestead/internal/backup/load"
 )
 
 // A batch has as many keys as came to about batchBytes last time, within bounds.

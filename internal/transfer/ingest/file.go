@@ -12,11 +12,11 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/homestead-db/homestead/internal/backup/load"
 	"github.com/homestead-db/homestead/internal/base/partition"
 	"github.com/homestead-db/homestead/internal/base/progress"
-	"github.com/homestead-db/homestead/internal/redis/rdb"
+	"github.com/homestead-db/homestead/internal/data/rdb"
 	"github.com/homestead-db/homestead/internal/transfer/jsonl"
-	"github.com/homestead-db/homestead/internal/transfer/load"
 )
 
 // UseFile makes the source an RDB file or one of JSON lines, which it reads through for damage. It needs the Tags. Unless

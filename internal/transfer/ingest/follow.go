@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/homestead-db/homestead/internal/backup/load"
 	"github.com/homestead-db/homestead/internal/base/progress"
-	"github.com/homestead-db/homestead/internal/redis/rdb"
-	"github.com/homestead-db/homestead/internal/transfer/load"
+	"github.com/homestead-db/homestead/internal/data/rdb"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/homestead-db/homestead/internal/transfer/load"
+	"github.com/homestead-db/homestead/internal/backup/load"
 )
 
 // A holding is what the import knows of a name in the cluster. The zero one takes no room.

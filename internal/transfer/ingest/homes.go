@@ -15,9 +15,9 @@ import (
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
+	"github.com/homestead-db/homestead/internal/backup/load"
 	"github.com/homestead-db/homestead/internal/base/partition"
 	"github.com/homestead-db/homestead/internal/base/progress"
-	"github.com/homestead-db/homestead/internal/transfer/load"
 )
 
 // readHomes visits the rows of a CSV file with a hash tag and a region in each.

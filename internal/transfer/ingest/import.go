@@ -9,10 +9,10 @@ import (
 	"time"
 	"unique"
 
+	"github.com/homestead-db/homestead/internal/backup/load"
 	"github.com/homestead-db/homestead/internal/backup/restore"
 	"github.com/homestead-db/homestead/internal/base/progress"
 	"github.com/homestead-db/homestead/internal/base/wire"
-	"github.com/homestead-db/homestead/internal/transfer/load"
 )
 
 // Options describe an import.

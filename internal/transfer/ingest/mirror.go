@@ -5,9 +5,9 @@ import (
 	"math"
 	"slices"
 
-	"github.com/homestead-db/homestead/internal/redis/command"
-	"github.com/homestead-db/homestead/internal/redis/rdb"
-	"github.com/homestead-db/homestead/internal/transfer/load"
+	"github.com/homestead-db/homestead/internal/backup/load"
+	"github.com/homestead-db/homestead/internal/data/command"
+	"github.com/homestead-db/homestead/internal/data/rdb"
 )
 
 // This file decides what happens to each key. The check, the copy and the comparison all go through it.

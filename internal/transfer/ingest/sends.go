@@ -6,8 +6,8 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/homestead-db/homestead/internal/backup/load"
 	"github.com/homestead-db/homestead/internal/backup/restore"
-	"github.com/homestead-db/homestead/internal/transfer/load"
 )
 
 // checkUnkeyed fails if the source is a Homestead whose ONCE ids or sends would be left behind.

@@ -12,8 +12,8 @@ package ingest
 import (
 	"context"
 
+	"github.com/homestead-db/homestead/internal/backup/load"
 	"github.com/homestead-db/homestead/internal/base/progress"
-	"github.com/homestead-db/homestead/internal/transfer/load"
 )
 
 // A Source is where keys come from.

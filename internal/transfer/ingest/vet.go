@@ -6,8 +6,8 @@ import (
 	"math"
 	"slices"
 
+	"github.com/homestead-db/homestead/internal/backup/load"
 	"github.com/homestead-db/homestead/internal/base/progress"
-	"github.com/homestead-db/homestead/internal/transfer/load"
 )
 
 // vet reads the source's strangers, which are the parts that may lack some of what the import has copied, before

@@ -12,7 +12,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/homestead-db/homestead/internal/base/partition"
-	"github.com/homestead-db/homestead/internal/redis/rdb"
+	"github.com/homestead-db/homestead/internal/data/rdb"
 )
 
 // A line has a value of any type as it is written, and as it is read one that has yet to be parsed.

@@ -13,8 +13,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/homestead-db/homestead/internal/base/resp"
 	"github.com/homestead-db/homestead/internal/base/topology"
-	"github.com/homestead-db/homestead/internal/redis/resp"
 )
 
 func TestRequestsAreWholeCommands(t *testing.T) {

@@ -7,7 +7,7 @@ import (
 	"net"
 	"strconv"
 
-	"github.com/homestead-db/homestead/internal/redis/resp"
+	"github.com/homestead-db/homestead/internal/base/resp"
 )
 
 // Homestead is the Protocol of a Homestead cluster. It sends a plain command
