@@ -21,14 +21,13 @@ Models left these while testing or fixing. None has a script yet. "Seen" means t
 
 ## Regions and upgrades
 
-- Seen once: under large values, 1% loss and overload, a returning region [twice sealed its lane for a planned takeover that it did not finish](reviews/review-of-the-speed-work-and-new-features.md). The lane had no owner for 5 and 7 s.
 - `homestead nodes drain` exits if its node is silent for 3 s. The drain goes on.
 - Seen: `TestRegionCatchesUpOverSlowLinksWithoutWaste` takes 15.5 to 18 s by its seed, and allows 17.5, so any change may fail it.
-- Seen: `TestRegionsCellsTakeTurnsToCopy` fails in 9 of 57 seeds, as two cells copy over one link at once. Its own seed passes, but any change in the size of messages may fail it.
 - A new node among nodes in format 6 [still finishes that upgrade unasked](decisions/a-floor-for-formats.md), if a new gateway or an empty node joins too, or v0.8.0 is put back on its folder.
 
 ## Backups and imports
 
+- An import's cut-over from a Homestead copies every `ONCE` id with the writes stopped. One from Redis 8 with its bundled modules always compares every key.
 - Seen: a key that has expired but has yet to be deleted makes a whole restore refuse a new cluster.
 - Chosen restores and exports still hold a user whole in memory. So does any restore, for one huge collection.
 - A restored copy that leaves out a standby node may dial the real one for its status.
@@ -46,8 +45,11 @@ Models left these while testing or fixing. None has a script yet. "Seen" means t
 
 ## Clients, feeds and sends
 
+- Seen twice on busy hosts: in the test of planned steps with `-every-step`, a node that was drained and added again under load got no lead within two minutes. The same steps pass without load.
+- The seeded tests of `closing` miss 4 of 12 mutations, and those of `route` 3 of 33. The latter's model was narrowed after failures: one uplink delays all of a client's connections alike, and a lead rests for 6 s.
+- A new primary's barrier asks every node of the region, once for each shard and connection of a Node.js client.
+- When format 7 goes, so can `Layout.Orphaned`, `Kept.Watchers`, `Clients.HasWatchers` and `Exchange.whole`.
 - The cure for an idle asyncio client's repeats rests on a delay of 0.1 s. A loop that was slowed by 0.3 s a turn repeated nothing, in one run.
-- The test of planned steps has not passed whole with `-every-step`. On four saturated cores it passed 15 of 16 steps, and then a node that was added again got no lead for two minutes, probably as it was starved of processors.
 - A sender that halts for 250 ms amid a pipeline during a stop may send the rest again one request at a time. Seen twice: a blocking cluster pipeline with `EVAL` raised `ConnectionError` at a stop, and ran nothing.
 - A gateway that cannot reach one node may stay slow, though ready. A load balancer that sends ioredis to another region should lose its `WATCH` unnoticed.
 - Seen: `TestLibrariesWorkUnchanged` fails in redis-py's `Lock` if its host stops for 2 s.
@@ -63,7 +65,6 @@ Models left these while testing or fixing. None has a script yet. "Seen" means t
 - One stuck stream ends a replacement's wait for healthy feeds too.
 - While a courier's scans fail, `sends_waiting` leaves out the sends that it cannot read.
 - With one shard, maps flip between healthy nodes during an election, which may split redis-py's pipelines.
-- Seen: after cluster ports were turned on, an asyncio client that was not restarted kept a usual port as a primary, and counted keys twice.
 - Seen: over six clean stops, ioredis's cluster client got 1,357 `TRYAGAIN`s for blocking pops, and each stop took 12 s where 2 is usual.
 - Seen: Lua's `string.format` differs from Valkey's for infinities, huge numbers and `-0.0`.
 - `XREAD BLOCK` with `+` on an empty stream may give only the last of several new entries, as it would if it had come after them.
@@ -72,31 +73,39 @@ Models left these while testing or fixing. None has a script yet. "Seen" means t
 - A gap that comes while a Go consumer's `OnGap` runs is ended by the same `StartOver`, unreported.
 - After a long stall, a request on a connection that was accepted meanwhile counts as new, and may be answered late.
 - A former leader cannot repeat its forwarded calls, so a handover while their link is stuck fails them.
-- go-redis 9.24 reloads its map on an `SMIGRATED` push, and resends nothing. That may be the safe way to have it follow leads on its defaults.
 
 ## The simulation
 
+- Seen with another order of a quiet turn's frames, and not traced: `TestOldMachinesStopOnceAnAddedRegionReachesThem` had 8 of 9 stop, and `TestLeadsLeaveTheMachineThatStallsMostAndStayAway` failed.
+- `TestADeadNodesLeadsSpreadOverItsRegion` fails in one other seed of eight, as two givers pick one taker in the same heartbeat.
+- In undated seeds, the watch on leases does not bring quiescent leaders up to date, and so sees fewer of their leases.
 - Seen: seed 161 of `TestSeeds` at cccc459f, and 710031 at dd1f7b74, answered a write after 1.82 to 1.83 s amid many faults. Later timing hides both, and neither was traced.
 - Seen: seed 177 of the splits stalled at d23c832f. That and the six stalled seeds of bc403bae are untraced.
-- Seen: `TestLeadThatSlowsWhoeverHasItSeldomMoves` fails in one other seed of six.
 - A runner that wins an election and gives way before it serves counts as no handover. If it did, `TestADeadNodesLeadsSpreadOverItsRegion` would count 4 or 5 against its limit of 3.
 - Pub/sub, fields' expiry and the audit trail are not in `homestead verify`, and the last two are not in the simulation.
 
 ## Speed
 
-- A sync of the log takes 1.4 to 2 ms where the emulated disk asks for 0.6. That disk sleeps and then copies into memory. Two thirds of a sync's bytes are not awaited, and the third member's batch could leave after the sync has begun.
-- A traveller's batch gets a round of its own, which doubles a European node's syncs. Shards on different reactors still send a frame each.
-- Go's scheduler takes 3 to 5% of the CPU. The suspects are `pace.Breathe`, the gauge of stalls and `diskem.block`.
-- Frames between regions cross twice while a link is lossy: 3 to 4% of the shop's CPU, and half its bytes. `UDP_GRO` has run only on loopback.
-- A write's own path, from the socket to the log's entry, has had no work. Its header is looked up twice.
-- Merges read one block of 4 KiB a system call. Collecting decodes dead orders whole. A checkpoint walks a memtable twice. A follower's orders and `ONCE` ids could go from its backlog straight to their files.
-- Far regions' leaders cache every new order, though few are read there.
-- Passing a request on costs 1.4 to 1.6 times the direct run. Twice Valkey's rate without pipelines is below an echo server's floor over loopback.
-- In a flood, reads share a line of tasks with writers' connections. A region that is far behind is never sent a copy in place of its missed entries.
+- The shop takes 6.3 cores at 200,000 operations a second and 8.6 at 400,000, so about four cores go to rounds, passes and frames at any rate. [Their profile](decisions/patient-messages.md) is flat.
+- A sync of the log takes 1.7 ms where the emulated disk asks for 0.6. It still carries far regions' and the third member's bytes, which nobody awaits.
+- Frames between regions cross twice on a lossy link: 2 to 2.5% of the CPU, of which missed beats would take half back. `UDP_GRO` has run only on loopback.
+- Leaders that need several reactors send a round's frames from each. Short kernel slices for reactors cut commits by a tenth at a light load, and are untried on separate machines.
+- [A write's path](measurements/cost-of-a-request.md) takes 9 to 12 µs against a floor of 5, in some 300 small functions. A write of 40 kB is allocated three times on its way.
+- Input waits for the beat only on the cluster port and the first reactor. `bench` dates such a write from when it is read, so "the home's beat" is up to a beat too low.
+- [Keeping a write](decisions/keeping-a-write.md) costs about 20 µs over twelve copies, against a floor of 9. All twelve compress each JSON order (4.6% at full size) and expand each entry (1.9%). Leaders apply other regions' writes at once (3.6% of the shop).
+- Clearing new pages is 5 to 13% of the shop's CPU. Three quarters of [allocated bytes](measurements/a-nodes-memory.md) are received frames and proposals, whose buffers could be reused.
+- About 370 of the shop's reads a second go to history files, probably for other regions' new orders. Each holds up 15 to 40 replies behind it.
+- A read of one member of a large collection takes 3 to 6 µs, as its misses do not overlap. `HGETALL` of a large hash costs 3 to 4 times Valkey's, and a `SET` of 20 kB 840 µs over six replicas.
+- A `GET` over 2,000 connections is a fifth behind Valkey's. Twice Valkey's rate is below an echo server's floor over loopback.
+- `orders.json` with twenty times more data than memory has not been run since v0.7.0.
 - The generator is 11% cheaper, where a third was wanted. On `trips.json` at 400,000 it sends over 10 ms late. `bench` preloads large carts into history, so runs under 20 s overstate applying.
+- An idle node wakes about 170 times a second, so 96 empty ones take 2.9 cores. Idle leads move for stalls alone. No metric counts quiescent replicas.
+- 96 nodes with 512 shards are not ready in 90 s on six cores, as no cell quiesces before it is steady.
+- A restore of a single shard runs at 53 MB/s, against 144 for six.
 
 ## Splits and pub/sub
 
-- Seen on a very crowded host, and not traced: 131,280 unknown outcomes in one recorded run across two splits, 40 s of refusals after another's second split, and `UNKNOWN` for a small `PUBLISH` behind four of 8 MB.
 - Seen: a gateway of v0.8.0 that starts after a split says that the cluster has not been founded.
-- With about 1,000 stalled subscribers at once, a burst of 32 KiB can still close a healthy one.
+- A gateway that has seen three splits restarts, with all the others, and may let nobody in for two minutes.
+- Seen once on a very crowded host: `UNKNOWN` for a small `PUBLISH` behind four of 8 MB.
+- A burst of messages is pushed together only if one channel or pattern matches it.

@@ -3,6 +3,7 @@ package cell
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/homestead-db/homestead/internal/base/timing"
 	"github.com/homestead-db/homestead/internal/base/topology"
@@ -120,11 +121,15 @@ func (c *Cell) waiting(lanes []LaneStatus) string {
 		return waiting
 	}
 	l := c.leader
-	if c.unsound() && l != nil && l.orders.Awaited() != "" {
-		return l.orders.Awaited() // no copy may come before that
-	}
 	if c.unsound() {
-		return "a sound copy in place of its damaged data"
+		const soundCopy = "a sound copy in place of its damaged data"
+		if l == nil || l.orders.Awaited() == "" {
+			return soundCopy
+		}
+		// No copy may come before what the recovery awaits. Its remedies stay last, where the status looks for them.
+		awaited := l.orders.Awaited()
+		cause, _, _ := strings.Cut(awaited, " (")
+		return cause + ", and then " + soundCopy + awaited[len(cause):]
 	}
 	if waiting := c.group.Waiting(); waiting != "" {
 		return waiting

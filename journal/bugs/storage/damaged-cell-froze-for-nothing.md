@@ -8,7 +8,7 @@
 
 **Fix.** Both ask with the same needs.
 
-**A wrong guess** was that this alone would mend the seed. There the other region waited for an operator's `vouch`, and the damaged leader's status named its damage in place of that order. No copy could come before the order, so the status now names the order first. The damage is still in a field of its own.
+**A wrong guess** was that this alone would mend the seed. There the other region waited for an operator's `vouch`, and the damaged leader's status named its damage in place of that order. No copy could come before the order, so the status now names the order first, and then the damage. My first version left the damage out, and `TestDataThatIsDamagedEverywhereIsRefused` caught that in a run whose cells all waited for each other.
 
 **Test.** `TestADamagedCellDoesNotFreezeForARegionThatIsBehindIt` fails without either change.
 
