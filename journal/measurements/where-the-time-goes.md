@@ -110,3 +110,7 @@ One run of e1c26b07, with 12 shards, 10 million users and 825,000 operations a s
 - A commit took 12 ms in the burst, of which its sync took 2.4.
 - Leads changed hands 75 times in 510 s, or 6 times a node, against 21 in the full run.
 - A node took as much CPU as in the full run, so the gains that one host shows for the shop did not show here.
+
+## A quarter of the load, with a cheaper path and a pace
+
+**The question.** Since that run, a node keeps its leaders on one reactor, sends fewer frames, paces a flood and fetches in smaller batches. One host showed no refusal at a region's return, but it showed none before either: it has no TLS between machines, no cold users and no threads that wait for a core. Does the return still refuse, does the pace misfire on machines that stall, and do the gains in CPU show here? The cluster is the same.
