@@ -190,6 +190,7 @@ This index is generated from the files' titles, by `go test ./test/manual -updat
 - [Splits, expiring fields, pub/sub and the audit trail, on real nodes](reviews/splits-fields-and-pubsub.md)
 - [Trying the two-tier store](reviews/store-review.md)
 - [Three fault scripts had stopped reaching their faults](reviews/void-fault-scripts.md)
+- [Watches, shared waits, splits and restores, tried on real nodes](reviews/watches-splits-and-restores.md)
 - [Splitting shards, and speed work, that did not land](reviews/work-that-did-not-land.md)
 
 ## Bugs: backups
