@@ -295,6 +295,7 @@ This index is generated from the files' titles, by `go test ./test/manual -updat
 - [A clean stop left redis-py's cluster clients with no node to ask](bugs/clients/a-stop-strands-redis-py.md)
 - [A `WATCH` was lost, and no node knew](bugs/clients/a-watch-was-lost-unnoticed.md)
 - [Bug in a test: asyncio's sender died after a restart](bugs/clients/asyncio-sender-dies.md)
+- [The test of asynq waited for a job that asynq had left active](bugs/clients/asynq-keeps-a-job-active.md)
 - [A feed's batch could end before its own entries](bugs/clients/batch-ends-before-its-entries.md)
 - [A batch over a slow link was refused](bugs/clients/batch-over-a-slow-link.md)
 - [A batch with SCANs in it ran several times in redis-py's asyncio client](bugs/clients/batch-with-scans-repeats-in-asyncio.md)

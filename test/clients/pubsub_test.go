@@ -82,7 +82,7 @@ func TestAsynqCancelsJobsWhileItsHomeDies(t *testing.T) {
 	l := startRegionalLoad(t, "asynq:cancel")
 	l.pin("{default}")
 	near, far := asynq.RedisClientOpt{Addr: l.addrs[1]}, asynq.RedisClientOpt{Addr: l.addrs[3]}
-	worker, client, inspector := asynq.NewServer(far, asynq.Config{LogLevel: asynq.FatalLevel}), asynq.NewClient(near), asynq.NewInspector(near)
+	worker, client, inspector := asynq.NewServer(far, asynq.Config{Concurrency: 1, LogLevel: asynq.FatalLevel}), asynq.NewClient(near), asynq.NewInspector(near)
 	var running atomic.Pointer[string]
 	must(t, worker.Start(asynq.HandlerFunc(func(ctx context.Context, _ *asynq.Task) error {
 		id, _ := asynq.GetTaskID(ctx)
@@ -99,7 +99,8 @@ func TestAsynqCancelsJobsWhileItsHomeDies(t *testing.T) {
 	l.run(3, func(_ context.Context, region int) {
 		if id := running.Load(); region == 1 && id != nil {
 			_ = inspector.CancelProcessing(*id) // or else again
-		} else if queue, err := inspector.GetQueueInfo("default"); region == 1 && (err != nil || queue.Pending+queue.Active == 0) {
+		} else if queue, err := inspector.GetQueueInfo("default"); region == 1 && (err != nil || queue.Pending == 0) {
+			// A job may count as active for two minutes more, if the home died while asynq was archiving it.
 			_, _ = client.Enqueue(asynq.NewTask("wait", nil), asynq.MaxRetry(0))
 		}
 	})
