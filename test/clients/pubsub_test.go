@@ -104,4 +104,8 @@ func TestAsynqCancelsJobsWhileItsHomeDies(t *testing.T) {
 			_, _ = client.Enqueue(asynq.NewTask("wait", nil), asynq.MaxRetry(0))
 		}
 	})
+	l.await("a job has been archived without the region", func() bool {
+		queue, err := inspector.GetQueueInfo("default")
+		return err == nil && queue.Archived > 3
+	})
 }

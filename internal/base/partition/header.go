@@ -3,22 +3,22 @@ package partition
 import (
 	"bytes"
 
+	"github.com/homestead-db/homestead/internal/base/lanepos"
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/base/wire"
-	"github.com/homestead-db/homestead/internal/core/lane"
 )
 
 // A Header says which lane a partition belongs to. It is stored with the
 // partition's data, so it is replicated with it. It is given up some time after that is gone.
 type Header struct {
-	Lane lane.ID
+	Lane lanepos.ID
 	// Moves grows with each handoff. It began at Base, the floor when the header was first stored.
 	Moves, Base uint32
 	// Pinned stops automatic moves.
 	Pinned bool
 	// From and At are the lane and position of the last handoff, if any.
-	From lane.ID
-	At   lane.Position
+	From lanepos.ID
+	At   lanepos.Position
 	// Chosen is false while the lane is only the one that the partition's hash
 	// picked. It is not stored, as a header is only stored once it is true.
 	Chosen bool
@@ -48,9 +48,9 @@ func (h *Header) Handoffs() uint32 { return h.Moves - h.Base }
 // so it goes by the founding regions alone.
 func First(cluster *topology.Cluster, name []byte, hash uint64) Header {
 	if region, named := Named(cluster, name); named && (!cluster.WasAdded(region) || string(name[len(cluster.Regions[region]):]) == LaneSuffix) {
-		return Header{Lane: lane.ID(region), Chosen: true}
+		return Header{Lane: lanepos.ID(region), Chosen: true}
 	}
-	return Header{Lane: lane.ID(hash % uint64(len(cluster.Founded())))}
+	return Header{Lane: lanepos.ID(hash % uint64(len(cluster.Founded())))}
 }
 
 // LaneSuffix follows a region's name in that of the partition that its lane keeps for itself. No client can reach a name with a tag inside.
@@ -69,7 +69,7 @@ func Named(cluster *topology.Cluster, name []byte) (_ topology.Region, named boo
 }
 
 // Epoch returns the partition's epoch, given its lane's. It never falls.
-func (h *Header) Epoch(laneEpoch lane.Epoch) int64 {
+func (h *Header) Epoch(laneEpoch lanepos.Epoch) int64 {
 	return int64(h.Moves)<<32 | int64(laneEpoch.Count())
 }
 

@@ -3,9 +3,9 @@ package partition
 import (
 	"testing"
 
+	"github.com/homestead-db/homestead/internal/base/lanepos"
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/base/wire"
-	"github.com/homestead-db/homestead/internal/core/lane"
 )
 
 var cluster = &topology.Cluster{Regions: []string{"us-west", "us-east", "eu-west"}}
@@ -82,7 +82,7 @@ func TestNoKeyIsInAReservedPartition(t *testing.T) {
 
 func TestEpochGrowsWithEachMove(t *testing.T) {
 	before, after := Header{Moves: 1}, Header{Moves: 2}
-	if before.Epoch(^lane.Epoch(0)) >= after.Epoch(8) || after.Epoch(8) >= after.Epoch(17) {
+	if before.Epoch(^lanepos.Epoch(0)) >= after.Epoch(8) || after.Epoch(8) >= after.Epoch(17) {
 		t.Error("a move or a takeover did not raise the epoch")
 	}
 	if after.Epoch(1<<32+8) < after.Epoch(1<<32-8) {

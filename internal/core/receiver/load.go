@@ -47,6 +47,8 @@ type RegionCopy struct {
 	leader     Leader
 	replicator *lane.Replicator
 	attempt
+	// firstNeeds are a damaged cell's when it began to look for a source.
+	firstNeeds *lane.Vector
 }
 
 // An attempt lasts from a cell's freezing to its thawing.
@@ -101,13 +103,20 @@ func (l *RegionCopy) Begin() {
 }
 
 // Mend freezes a cell that has no sound member, if some region could send a copy.
-// One that is behind the cell cannot, and may be unable to catch up while the cell is frozen.
+// One that is stuck behind the cell cannot, and may be unable to catch up while the cell is frozen.
+// Under writes every region's beacon trails, so it need only have reached where the cell was.
 func (l *RegionCopy) Mend(now time.Duration) {
 	if l.unapplied > 0 {
 		return
 	}
 	l.attempt = attempt{shunned: l.shunned}
-	if l.needs, _ = l.needed(); len(l.sources(now)) > 0 {
+	needs, _ := l.needed()
+	l.firstNeeds = cmp.Or(l.firstNeeds, &needs)
+	for id, first := range l.firstNeeds {
+		l.needs[id] = min(first, needs[id])
+	}
+	if len(l.sources(now)) > 0 {
+		l.firstNeeds = nil
 		l.receiver.logger.Warn("no member has sound data, so loading another region's")
 		l.propose(&Freeze{})
 	}

@@ -30,3 +30,26 @@ func TestADamagedCellDoesNotFreezeForARegionThatIsBehindIt(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+// Every beacon of the other regions trails what the damaged cell has applied.
+func TestADamagedCellIsMendedUnderDenseWrites(t *testing.T) {
+	t.Parallel()
+	w := newWorld(newRandom(0), crampedLayout(), flaggedTrace())
+	if err := w.attempt(func() {
+		w.await(recoveryTime, w.unsettled)
+		w.stock(usWest, usWest, "old", 50, 200, 10*millisecond)
+		w.run(10 * second)
+		restart := w.kill(w.nodesIn(usWest)...)
+		for _, p := range w.nodesIn(usWest) {
+			w.expect(p.model().store.Spoil(20), "nothing was spoiled")
+			w.spoiling, w.custody.damage, p.folder.spoiled = true, true, true
+		}
+		restart()
+		w.stock(usEast, usEast, "early", 200, 20, 5*millisecond)
+		w.expect(len(readable(w.nodesIn(usWest)...)) == 0, "the damage does not show")
+		w.stock(usEast, usEast, "late", 2000, 20, 5*millisecond)
+		w.expect(len(readable(w.nodesIn(usWest)...)) == 3, "the cell is not mended while writes go on")
+	}); err != nil {
+		t.Fatal(err)
+	}
+}

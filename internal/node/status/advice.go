@@ -59,7 +59,7 @@ func (c Cluster) advice(flags []string) []string {
 	for n := range c.nodes() {
 		for _, w := range n.Waiting {
 			cause, remedies := w.split()
-			if lacksFolders && strings.HasSuffix(cause, "has restarted too") {
+			if lacksFolders && strings.Contains(cause, "has restarted too") {
 				continue // whatever ends that wait ends this one
 			}
 			for i, remedy := range remedies {
@@ -72,7 +72,10 @@ func (c Cluster) advice(flags []string) []string {
 		a.add(unlessTrue, "If it is new", a.order("", "found"))
 	}
 	a.about(c.waitingFor(Misplaced), "Stop %s, put each folder where its node looks for it, and start them again, which loses nothing")
-	a.about(c.waitingFor("a sound copy in place"), "Let %s fetch sound data from other replicas. If none has any, put back a sound folder, or restore a backup")
+	damaged := c.namesOf(func(n NodeHealth) bool { // which may wait for something else first
+		return slices.ContainsFunc(n.Waiting, func(w Wait) bool { return strings.Contains(w.For, "a sound copy in place") })
+	})
+	a.about(damaged, "Let %s fetch sound data from other replicas. If none has any, put back a sound folder, or restore a backup")
 	a.mendGateways()
 	unexplained := len(a.steps) == 0 && !c.Healthy && len(c.namesOf(func(n NodeHealth) bool { return n.Reload != "" })) == 0
 	a.heedWarnings()

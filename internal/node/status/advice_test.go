@@ -69,6 +69,22 @@ func TestRegionsThatAwaitAnEmptiedOneDoNotHideItsOrder(t *testing.T) {
 	}
 }
 
+func TestADamagedCellThatAwaitsAnOrderGetsBothKindsOfAdvice(t *testing.T) {
+	roster := Roster{Shards: 1, Regions: []string{"west", "east"}}
+	var answers []Answer
+	for i, wait := range []string{
+		"the folders that west-0 last served from (restart each node on that folder)",
+		"word from west, as every region that answers has restarted too, and then a sound copy in place of its damaged data (start what is silent; if nothing has moved, `homestead vouch` goes on)",
+	} {
+		name := roster.Regions[i] + "-0"
+		roster.Nodes = append(roster.Nodes, Member{Name: name, Region: roster.Regions[i], Addr: name + ":7100"})
+		answers = append(answers, Answer{Status: Node{Waiting: []Wait{{For: wait}}}})
+	}
+	if text := strings.Join(Summarize(roster, answers).advice(nil), "\n"); strings.Contains(text, "vouch") || !strings.Contains(text, "fetch sound data") {
+		t.Error(text)
+	}
+}
+
 func TestOffersToVouchDoNotHideTheOrderForADeadRegion(t *testing.T) {
 	const rebooted = "word from asia on what the cell may have forgotten (start or reconnect what is silent; if no disk in this region has been replaced, " +
 		"`homestead vouch` goes on; if asia is gone for good, `homestead declare-lost asia` gives up its writes)"
