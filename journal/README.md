@@ -164,6 +164,7 @@ This index is generated from the files' titles, by `go test ./test/manual -updat
 - [Fresh seeds find the losses without the fixes to folders](measurements/seeds-without-the-fixes-to-folders.md)
 - [Where the CPU and the p99 went](measurements/speed.md)
 - [The peak under faults, on one host](measurements/the-peak-under-faults.md)
+- [The shop, the reference and Valkey after the second round of speed work](measurements/the-shop-and-its-peers.md)
 - [The shop beside v0.8.0](measurements/the-shop-beside-v0.8.0.md)
 - [Where the time goes at full size](measurements/where-the-time-goes.md)
 - [The whole load on separate machines](measurements/whole-load.md)
@@ -551,6 +552,7 @@ This index is generated from the files' titles, by `go test ./test/manual -updat
 - [A long read was sometimes answered after several seconds](bugs/load/long-read-is-answered-late.md)
 - [A long read within its limit was refused every time](bugs/load/long-read-never-passes.md)
 - [An overloaded node showed no strain as it moved a shard](bugs/load/moved-shard-hid-the-strain.md)
+- [An emulated network left datagrams unread for half an hour](bugs/load/muted-for-half-an-hour.md)
 - [A new leader fetched the other lanes slowly](bugs/load/new-leader-fetches-slowly.md)
 - [A new leader took a slow region to be keeping up](bugs/load/new-leader-forgets-laggards.md)
 - [A pause of one reactor could be taken for shorter than it was](bugs/load/one-reactor-stands-still.md)

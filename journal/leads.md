@@ -73,6 +73,7 @@ Models left these while testing or fixing. None has a script yet. "Seen" means t
 - A gap that comes while a Go consumer's `OnGap` runs is ended by the same `StartOver`, unreported.
 - After a long stall, a request on a connection that was accepted meanwhile counts as new, and may be answered late.
 - A former leader cannot repeat its forwarded calls, so a handover while their link is stuck fails them.
+- Seen once each at a load of about 250 on 32 cores: `TestEqualDisksFillTogether` had a read time out, `TestARollingRestartCostsNoErrors` got `UNKNOWN`s, and `verify` under the race detector had answers over 1.8 s late. Starved nodes are the likely cause.
 
 ## The simulation
 
@@ -86,6 +87,7 @@ Models left these while testing or fixing. None has a script yet. "Seen" means t
 
 ## Speed
 
+- The write p99 of the shop's burst [has risen from 82 ms to about 90](measurements/the-shop-and-its-peers.md), and why is not traced.
 - The shop takes 6.3 cores at 200,000 operations a second and 8.6 at 400,000, so about four cores go to rounds, passes and frames at any rate. [Their profile](decisions/patient-messages.md) is flat.
 - A sync of the log takes 1.7 ms where the emulated disk asks for 0.6. It still carries far regions' and the third member's bytes, which nobody awaits.
 - Frames between regions cross twice on a lossy link: 2 to 2.5% of the CPU, of which missed beats would take half back. `UDP_GRO` has run only on loopback.

@@ -114,3 +114,25 @@ One run of e1c26b07, with 12 shards, 10 million users and 825,000 operations a s
 ## A quarter of the load, with a cheaper path and a pace
 
 **The question.** Since that run, a node keeps its leaders on one reactor, sends fewer frames, paces a flood and fetches in smaller batches. One host showed no refusal at a region's return, but it showed none before either: it has no TLS between machines, no cold users and no threads that wait for a core. Does the return still refuse, does the pace misfire on machines that stall, and do the gains in CPU show here? The cluster is the same.
+
+One run of e7877c55, which cost 21 core-hours. No answer was wrong, with 15 million reads in the audit. **These machines had newer processors than the last run's,** whose tunnels took 0.56 cores in the burst against 0.77. So perhaps a quarter of the gain is theirs.
+
+| | Peak | Region away | Its return | Burst |
+|---|--:|--:|--:|--:|
+| Cores of all nodes; times the limit | 10; 3.3 | | | 19; 2.6 |
+| Write p50; p99, ms | 69; 99 | 84; 632 | 71; 146 | 77; 177 |
+| Read p50; p99, ms | 4; 23 | 3; 231 | 4; 40 | 5; 68 |
+| Refused, after the clients' retries | None | None | None | None |
+
+| A node in the burst | The last run | This one |
+|---|--:|--:|
+| Its cores; idle cores | 2.4; 1.7 | 1.6; 2.6 |
+| Threads that wait for a core | 2.8 | 0.7 |
+| Reactors | 4.4 | 2.2 |
+| Frames a second | 3,900 | 1,760 |
+| The home's commit; its sync, ms | 12.7; 2.4 | 7.8; 1.8 |
+| Share of time stalled | 2.2% | 3.4% |
+
+- Nothing was refused in the end, but there were 935,000 retries, and 229,000 attempts got `overloaded`.
+- The dead region's users could write after 1.6 s. Writes that were sent to it as it started again succeeded only after 3.4 s, against a limit of 3, and one second had a read p99 of 696 ms. It caught up in 19 s.
+- Leads changed hands 101 times.
