@@ -543,6 +543,7 @@ This index is generated from the files' titles, by `go test ./test/manual -updat
 - [A deposed leader confirmed a write that its successor did not show](bugs/load/deposed-leader-confirms.md)
 - [A flood can move leads](bugs/load/flood-moves-leads.md)
 - [A hot user has writes refused](bugs/load/hot-user-is-refused.md)
+- [Idle leads that move put off giving up a header (open)](bugs/load/idle-leads-put-off-giving-up-headers.md)
 - [An idle node cost over twice as much](bugs/load/idle-reactor.md)
 - [A large read behind a small write was logged in every region](bugs/load/large-read-is-logged-everywhere.md)
 - [Large writes were refused on fast links](bugs/load/large-writes-refused-on-fast-links.md)
