@@ -559,6 +559,7 @@ This index is generated from the files' titles, by `go test ./test/manual -updat
 - [A pause of one reactor could be taken for shorter than it was](bugs/load/one-reactor-stands-still.md)
 - [Overloaded followers replace a dead leader a little late](bugs/load/overloaded-failover-is-late.md)
 - [Repeats over UDP kept a link full](bugs/load/repeats-keep-a-link-full.md)
+- [A node that has just restarted stands still for five seconds (open)](bugs/load/restarted-node-stands-still.md)
 - [Slow commits made a takeover begin again](bugs/load/slow-commits-restart-a-takeover.md)
 - [A slow leader seemed well, and lost its lane](bugs/load/slow-leader-seemed-well.md)
 - [An orderly stop gave another node's client `UNKNOWN`](bugs/load/slow-write-at-a-handover.md)

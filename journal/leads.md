@@ -73,7 +73,7 @@ Models left these while testing or fixing. None has a script yet. "Seen" means t
 - A gap that comes while a Go consumer's `OnGap` runs is ended by the same `StartOver`, unreported.
 - After a long stall, a request on a connection that was accepted meanwhile counts as new, and may be answered late.
 - A former leader cannot repeat its forwarded calls, so a handover while their link is stuck fails them.
-- Seen once each at a load of about 250 on 32 cores: `TestEqualDisksFillTogether` had a read time out, `TestARollingRestartCostsNoErrors` got `UNKNOWN`s, and `verify` under the race detector had answers over 1.8 s late. Starved nodes are the likely cause.
+- Seen once each at a load of about 250 on 32 cores: `TestEqualDisksFillTogether` had a read time out, and `TestARollingRestartCostsNoErrors` got `UNKNOWN`s. The latter may be [a restarted node that stands still](bugs/load/restarted-node-stands-still.md).
 
 ## The simulation
 
