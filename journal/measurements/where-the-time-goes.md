@@ -136,3 +136,7 @@ One run of e7877c55, which cost 21 core-hours. No answer was wrong, with 15 mill
 - Nothing was refused in the end, but there were 935,000 retries, and 229,000 attempts got `overloaded`.
 - The dead region's users could write after 1.6 s. Writes that were sent to it as it started again succeeded only after 3.4 s, against a limit of 3, and one second had a read p99 of 696 ms. It caught up in 19 s.
 - Leads changed hands 101 times.
+
+## The whole load, after the redesigns
+
+**The question.** A quarter of the load no longer has refusals. Does the whole? A node then has 47 peers where it had 11, and each of its cells has other members, so rounds share fewer frames. A dead region has 48 lanes to take over, and 10 million partitions. The burst has never run for its ten minutes, in which merges and the expiry of `ONCE` ids may fall behind. Neither one host nor twelve machines can show any of that. The cluster is that of the first run: 48 nodes of six cores, and twenty generators.

@@ -256,9 +256,7 @@ func TestACutOverWithoutTheAdminRightComparesEveryKey(t *testing.T) {
 		w.must(errors.Join(err, os.WriteFile(n.Config, fmt.Appendf(file, "\n[[user]]\nname = 'shop'\nright = 'write'\npassword_hash = %q\n", hash), 0o600)))
 	}
 	w.fault("start", usEast)
-	for _, n := range w.cluster.NodesOf(usEast) {
-		w.awaitPage(n.Name, "/readyz", "")
-	}
+	w.awaitReady()
 	follow := func(m *move, prefix string) (run *tool, changing [][]any) {
 		making, changing := eachKind(prefix)
 		m.fill(prefix)
