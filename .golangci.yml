@@ -28,6 +28,24 @@ linters:
           files: ["**/internal/data/**", "**/internal/base/**", "!$test"]
           deny:
             - { pkg: github.com/homestead-db/homestead/internal/core, desc: it builds on this folder }
+        below-restores:
+          files: ["**/internal/data/feeds/**", "**/internal/data/sends/**", "**/internal/data/engine/**", "**/internal/data/layout/**", "!$test"]
+          deny:
+            - { pkg: github.com/homestead-db/homestead/internal/data/restores, desc: it builds on this package }
+            - { pkg: github.com/homestead-db/homestead/internal/data/command, desc: it builds on this package }
+        below-command:
+          files: ["**/internal/data/restores/**", "!$test"]
+          deny:
+            - { pkg: github.com/homestead-db/homestead/internal/data/command, desc: it builds on this package }
+        below-feeds-and-sends:
+          files: ["**/internal/data/feeds/**", "**/internal/data/sends/**", "**/internal/data/engine/**", "**/internal/data/layout/**", "!$test"]
+          deny:
+            - { pkg: github.com/homestead-db/homestead/internal/data/feeds, desc: it builds on the engine and only restores and commands build on it }
+            - { pkg: github.com/homestead-db/homestead/internal/data/sends, desc: it builds on the engine and only restores and commands build on it }
+        below-engine:
+          files: ["**/internal/data/layout/**", "**/internal/data/event/**", "**/internal/data/rdb/**", "!$test"]
+          deny:
+            - { pkg: github.com/homestead-db/homestead/internal/data/engine, desc: it builds on this package }
         below-redis:
           files: ["**/internal/core/**", "**/internal/data/**", "**/internal/storage/**", "**/internal/base/**", "!$test"]
           deny:

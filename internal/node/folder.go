@@ -13,6 +13,7 @@ import (
 
 	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/data/command"
+	"github.com/homestead-db/homestead/internal/data/layout"
 	"github.com/homestead-db/homestead/internal/node/config"
 	"github.com/homestead-db/homestead/internal/storage/anchor"
 	"github.com/homestead-db/homestead/internal/storage/folder"
@@ -67,7 +68,7 @@ func (n *node) openStore(ctx context.Context) (err error) {
 	}
 	n.store, err = store.Open(filepath.Join(p.Dir, storeFolder), store.Options{
 		ReplayErasures: command.ReplayErasures,
-		FS:             n.disk.FS(), MemoryBytes: p.MemoryBytes, Logger: n.logger, Fatal: world{n}.Fail, Upgrade: command.UpgradeChunk, Opening: ctx,
+		FS:             n.disk.FS(), MemoryBytes: p.MemoryBytes, Logger: n.logger, Fatal: world{n}.Fail, Upgrade: layout.UpgradeChunk, Opening: ctx,
 		Converting: n.opening.convert, Gauge: latency.NewGauge(n.Now), BorrowedBytes: config.BorrowedMemoryBytes(p.MemoryBytes),
 	})
 	if err == nil {

@@ -10,7 +10,7 @@ import (
 	"github.com/homestead-db/homestead/internal/base/partition"
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/founding"
-	"github.com/homestead-db/homestead/internal/data/command"
+	"github.com/homestead-db/homestead/internal/data/layout"
 	"github.com/homestead-db/homestead/internal/storage/offload"
 	"github.com/homestead-db/homestead/internal/storage/store"
 )
@@ -35,7 +35,7 @@ func (n *node) openBucket() {
 			Owner: sync.OnceValue(n.bucketOwner), BranchAt: n.branchAt, Serves: n.servesBranch, Claim: n.bucketClaim(),
 		},
 		AtHome: func(tx *store.Tx, slot topology.Slot, key []byte) bool {
-			name, _ := command.Owner(slot, store.History, key)
+			name, _ := layout.Owner(slot, store.History, key)
 			header := partition.First(cluster, name, partition.Hash(name))
 			if stored, found := tx.Get(store.Headers, name); found {
 				header, _ = partition.DecodeHeader(stored) // a mistake costs only time

@@ -18,6 +18,7 @@ import (
 	"github.com/homestead-db/homestead/internal/core/lane"
 	"github.com/homestead-db/homestead/internal/data/command"
 	"github.com/homestead-db/homestead/internal/data/event"
+	"github.com/homestead-db/homestead/internal/data/restores"
 	"github.com/homestead-db/homestead/internal/node/status"
 )
 
@@ -153,7 +154,7 @@ func (n *node) judgeServing() (locally, atAll []status.Wait) {
 	failed, abroad := n.probeShards(&s, call.BoundedRead, n.self.Region, shards)
 	probing.Wait()
 	// Every process is behind a restore's fence, and that restore has to reach one.
-	fenced := slices.ContainsFunc(s.Waiting, func(w status.Wait) bool { return strings.Contains(w.For, command.ClusterFenced) })
+	fenced := slices.ContainsFunc(s.Waiting, func(w status.Wait) bool { return strings.Contains(w.For, restores.ClusterFenced) })
 	if 2*failed > len(shards) && !fenced {
 		atAll = slices.Clone(s.Waiting)
 	}

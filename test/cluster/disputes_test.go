@@ -11,6 +11,7 @@ import (
 	"github.com/homestead-db/homestead/internal/base/partition"
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/data/command"
+	"github.com/homestead-db/homestead/internal/data/engine"
 	"github.com/homestead-db/homestead/internal/lab/dev"
 	"github.com/homestead-db/homestead/internal/lab/verify"
 	"github.com/homestead-db/homestead/internal/storage/store"
@@ -28,7 +29,7 @@ func (w world) plant(n dev.ManifestNode, values map[string]string) {
 		name, pending := partition.Of([]byte(key)), data.NewPending()
 		pending.Begin(&tx, partition.Slot(name))
 		set := command.Program{Commands: [][][]byte{{[]byte("SET"), []byte(key), []byte(value)}}}
-		new(command.Runner).Run(&set, &tx, command.Env{Partition: name}, nil)
+		new(command.Runner).Run(&set, &tx, engine.Env{Partition: name}, nil)
 		effects := pending.Commit(&tx, 1, nil)
 		w.must(errors.Join(tx.End(), data.Apply(effects)))
 	}

@@ -12,7 +12,7 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
-	"github.com/homestead-db/homestead/internal/data/command"
+	"github.com/homestead-db/homestead/internal/data/layout"
 	"github.com/homestead-db/homestead/internal/lab/dev"
 	"github.com/homestead-db/homestead/internal/lab/dev/devtest"
 	"github.com/homestead-db/homestead/internal/storage/bucket/buckettest"
@@ -161,7 +161,7 @@ func TestAnotherClustersErasureNeitherCountsHereNorOutdatesOurs(t *testing.T) {
 	w.surely(usWest, "DEL", "order:{ann}")
 
 	old.surely(usWest, "HS.ERASE", "{ann}")
-	old.surely(usWest, "HS.LOAD", "bob", 0, math.MaxInt64, "put", command.Tombstone([]byte("bob"), time.Now().Add(time.Hour).UnixMilli())) // as by a fast clock
+	old.surely(usWest, "HS.LOAD", "bob", 0, math.MaxInt64, "put", layout.Tombstone([]byte("bob"), time.Now().Add(time.Hour).UnixMilli())) // as by a fast clock
 	wish := []any{"HS.DO", "{ann}", "ONCE", "wish", "RUN", 3, "APPEND", "wishes:{ann}", "kettle"}
 	old.surely(usWest, wish...)
 	old.surely(usWest, "SET", "wishes:{bob}", "teapot")
@@ -180,7 +180,7 @@ func TestAnotherClustersErasureNeitherCountsHereNorOutdatesOurs(t *testing.T) {
 
 	w.surely(usWest, "HS.ERASE", "{ann}")
 	w.surely(usWest, "HS.ERASE", "{bob}")
-	w.surely(usWest, "HS.LOAD", "ann", 0, math.MaxInt64, "put", command.Tombstone([]byte("ann"), time.Now().Add(time.Hour).UnixMilli())) // so that hers is surely the later
+	w.surely(usWest, "HS.LOAD", "ann", 0, math.MaxInt64, "put", layout.Tombstone([]byte("ann"), time.Now().Add(time.Hour).UnixMilli())) // so that hers is surely the later
 	w.expectTool(false, "left 2 partitions alone", wishes...)
 	w.expectAll(usWest, "strong", nil, "wishes:{ann}", "wishes:{bob}")
 }
@@ -191,7 +191,7 @@ func TestAnotherClustersBackupOnlyAddsUsers(t *testing.T) {
 	url := buckettest.Folder(t)
 	create := []string{"backup", "create", "--no-encrypt", "--to", url, "--addr", old.addrIn(usWest)}
 	old.surely(usWest, "HS.ERASE", "{ann}")
-	old.surely(usWest, "HS.LOAD", "bob", 0, math.MaxInt64, "put", command.Tombstone([]byte("bob"), time.Now().Add(time.Hour).UnixMilli())) // as by a fast clock
+	old.surely(usWest, "HS.LOAD", "bob", 0, math.MaxInt64, "put", layout.Tombstone([]byte("bob"), time.Now().Add(time.Hour).UnixMilli())) // as by a fast clock
 	old.surely(usWest, "SET", "{kept}", "old")
 	old.expectTool(true, "has every write", create...)
 	w.expectTool(true, "Restored 1 key", "restore", "--from", url, "--addr", w.addrIn(usWest))
@@ -239,7 +239,7 @@ func TestTheSameCommandFinishesAnotherClustersUser(t *testing.T) {
 	w.expectAll(usWest, "strong", "Bob", "name:{bob}")
 
 	w.surely(usWest, "HS.LOAD", "eve", 7, 0, "fence", "") // and a whole restore that was given up has brought a tombstone
-	w.surely(usWest, "HS.LOAD", "eve", 7, 0, "put", command.Tombstone([]byte("eve"), 1))
+	w.surely(usWest, "HS.LOAD", "eve", 7, 0, "put", layout.Tombstone([]byte("eve"), 1))
 	w.expectTool(true, "Restored 1 key", append(add, "eve")...)
 	w.expectAll(usWest, "strong", "tulips", "order:{ann}", "order:{bob}", "order:{eve}")
 

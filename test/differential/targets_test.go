@@ -15,6 +15,7 @@ import (
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/data/command"
+	"github.com/homestead-db/homestead/internal/data/engine"
 	"github.com/homestead-db/homestead/internal/lab/valkeytest"
 	"github.com/homestead-db/homestead/internal/storage/store"
 )
@@ -181,7 +182,7 @@ func (r *runner) run(p *command.Program) []byte {
 			tx.StayInMemory()
 		}
 		began := time.Now()
-		reply, _ := r.runner.Run(p, &tx, command.Env{NowMillis: time.Now().UnixMilli(), Seed: r.writes, Format: wire.Newest}, nil)
+		reply, _ := r.runner.Run(p, &tx, engine.Env{NowMillis: time.Now().UnixMilli(), Seed: r.writes, Format: wire.Newest}, nil)
 		r.took = time.Since(began)
 		effects := r.pending.Commit(&tx, r.writes, nil)
 		err := tx.End()

@@ -22,6 +22,8 @@ import (
 	"github.com/homestead-db/homestead/internal/core/lane"
 	"github.com/homestead-db/homestead/internal/core/stream"
 	"github.com/homestead-db/homestead/internal/data/command"
+	"github.com/homestead-db/homestead/internal/data/engine"
+	"github.com/homestead-db/homestead/internal/data/restores"
 	"github.com/homestead-db/homestead/internal/storage/bucket"
 	"github.com/homestead-db/homestead/internal/storage/delta"
 	"github.com/homestead-db/homestead/internal/storage/store"
@@ -79,7 +81,7 @@ func (s *shard) run(id lane.ID, name []byte, program command.Program) *stream.En
 	s.date += 1e6
 	var tx store.Tx
 	s.pending.Begin(&tx, partition.Slot(name))
-	env := command.Env{Partition: name, Seed: uint64(s.date), NowMillis: int64(s.date / 1e6), Fenced: s.filling}
+	env := engine.Env{Partition: name, Seed: uint64(s.date), NowMillis: int64(s.date / 1e6), Fenced: s.filling}
 	reply, _ := new(command.Runner).Run(&program, &tx, env, nil)
 	effects := s.pending.Commit(&tx, uint64(s.date), nil)
 	if s.check(errors.Join(tx.End(), s.bank.Apply(effects))); reply[0] == '-' {
@@ -247,9 +249,9 @@ func TestALostValueKeepsNoOtherFromBeingRestored(t *testing.T) {
 		g := s.copy()
 		s.write(0, "", "SET", "cart:{ann}", "kettle")
 		s.flush(g)
-		var load command.Load
+		var load restores.Load
 		s.check(s.archive.EndOf(g).Each(t.Context(), 0, func(p *Partition) error {
-			load = command.Loadable(p.Effects, nil, 0)
+			load = restores.Loadable(p.Effects, nil, 0)
 			return nil
 		}))
 		if load.Keys != 1 || load.Lost != 1 || len(load.Writes) != 1 {
@@ -266,9 +268,9 @@ func TestAPatchThatDoesNotFitCostsOnlyItsKey(t *testing.T) {
 	s.write(0, "", "SETRANGE", "note:{ann}", 5, "only at its author").Effects = nil
 	s.write(0, "", "APPEND", "note:{ann}", "y")
 	s.flush(g)
-	var load command.Load
+	var load restores.Load
 	visit := func(p *Partition) error {
-		load = command.Loadable(p.Effects, nil, 0)
+		load = restores.Loadable(p.Effects, nil, 0)
 		return nil
 	}
 	if s.check(must(s.archive.At(t.Context(), Latest, nil)).Each(t.Context(), 0, visit)); load.Keys != 1 || load.Lost != 1 {
@@ -461,7 +463,7 @@ func TestABackupHasWhatARestoreLoadedMeanwhile(t *testing.T) {
 	defer snapshot.Close()
 	effects, _, err := snapshot.Chunk(nil, 1<<30)
 	source.check(err)
-	writes := command.Loadable(effects, nil, 0).Writes
+	writes := restores.Loadable(effects, nil, 0).Writes
 	for _, copiedAt := range []int{0, len(writes) / 2} {
 		s := newShard(t, nil)
 		s.filling = true
@@ -470,7 +472,7 @@ func TestABackupHasWhatARestoreLoadedMeanwhile(t *testing.T) {
 			if i == copiedAt {
 				g = s.copy()
 			}
-			s.write(0, "", "HS.LOAD", "ann", 1, 0, command.LoadPut, string(store.AppendPut(nil, w)), math.MaxInt64)
+			s.write(0, "", "HS.LOAD", "ann", 1, 0, restores.LoadPut, string(store.AppendPut(nil, w)), math.MaxInt64)
 		}
 		s.flush(g)
 		s.expect(Latest, s.content())

@@ -7,7 +7,7 @@ import (
 
 	"github.com/homestead-db/homestead/internal/base/partition"
 	"github.com/homestead-db/homestead/internal/core/stream"
-	"github.com/homestead-db/homestead/internal/data/command"
+	"github.com/homestead-db/homestead/internal/data/layout"
 	"github.com/homestead-db/homestead/internal/storage/bucket"
 	"github.com/homestead-db/homestead/internal/storage/store"
 )
@@ -21,7 +21,7 @@ func BenchmarkCopy(b *testing.B) {
 			key := fmt.Appendf(nil, "order:{u%d}:%d-%d", random.Uint64()%40_000, i, n)
 			_, _ = random.Read(value)
 			chunks[i] = store.AppendPut(chunks[i], store.Write{
-				Slot: partition.Slot(partition.Of(key)), Space: store.History, Key: command.AppendRecordKey(nil, key), Value: value,
+				Slot: partition.Slot(partition.Of(key)), Space: store.History, Key: layout.AppendRecordKey(nil, key), Value: value,
 			})
 		}
 		bytes += len(chunks[i])

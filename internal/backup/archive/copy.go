@@ -9,7 +9,7 @@ import (
 
 	"github.com/homestead-db/homestead/internal/base/partition"
 	"github.com/homestead-db/homestead/internal/base/topology"
-	"github.com/homestead-db/homestead/internal/data/command"
+	"github.com/homestead-db/homestead/internal/data/layout"
 	"github.com/homestead-db/homestead/internal/storage/store"
 )
 
@@ -61,12 +61,12 @@ func (w *CopyWriter) Add(ctx context.Context, chunk []byte) error {
 }
 
 func (w *CopyWriter) ownerOf(put store.Write) (name []byte, found bool) {
-	name, id := command.Owner(put.Slot, put.Space, put.Key)
+	name, id := layout.Owner(put.Slot, put.Space, put.Key)
 	if id != 0 {
 		name, found = w.owners[id]
 		return name, found && put.Slot == w.slot
 	}
-	for _, id := range command.SpreadIDs(put.Space, put.Key, put.Value) {
+	for _, id := range layout.SpreadIDs(put.Space, put.Key, put.Value) {
 		if put.Slot != w.slot {
 			w.slot = put.Slot
 			clear(w.owners)

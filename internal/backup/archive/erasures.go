@@ -8,7 +8,8 @@ import (
 
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/base/wire"
-	"github.com/homestead-db/homestead/internal/data/command"
+	"github.com/homestead-db/homestead/internal/data/layout"
+	"github.com/homestead-db/homestead/internal/data/sends"
 	"github.com/homestead-db/homestead/internal/storage/once"
 	"github.com/homestead-db/homestead/internal/storage/store"
 )
@@ -36,7 +37,7 @@ func erasureIn(w store.Write) (name []byte, atMillis int64, erased bool) {
 	if !w.Put {
 		return nil, 0, false
 	}
-	return command.Erasure(w.Slot, w.Space, w.Key, w.Value)
+	return layout.Erasure(w.Slot, w.Space, w.Key, w.Value)
 }
 
 func (t *tombstones) save(ctx context.Context, g *Generation, name string) (err error) {
@@ -202,7 +203,7 @@ func (e *erasure) without(effects []byte) (_ []byte, dropped bool) {
 	for w := range store.Writes(effects) {
 		if w, outlasts := AfterErasure(w); outlasts {
 			left = store.AppendPut(left, w)
-		} else if _, isKey := command.UserKey(w.Space, w.Key); isKey {
+		} else if _, isKey := layout.UserKey(w.Space, w.Key); isKey {
 			dropped = true
 		}
 	}
@@ -215,7 +216,7 @@ func AfterErasure(w store.Write) (_ store.Write, outlasts bool) {
 		w.Value = once.Redacted(w.Value)
 		return w, true
 	}
-	return w, command.IsOfSends(w)
+	return w, sends.Owns(w)
 }
 
 // notesErasure reports whether the lists have a partition's tombstone, if it has one.

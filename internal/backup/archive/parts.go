@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"os"
 
-	"github.com/homestead-db/homestead/internal/data/command"
+	"github.com/homestead-db/homestead/internal/data/layout"
 	"github.com/homestead-db/homestead/internal/storage/bucket"
 	"github.com/homestead-db/homestead/internal/storage/store"
 )
@@ -56,7 +56,7 @@ type large struct {
 
 func (l *large) add(ctx context.Context, effects []byte) error {
 	for w, alone := range store.Apart(effects) {
-		if _, isKey := command.UserKey(w.Space, w.Key); !isKey {
+		if _, isKey := layout.UserKey(w.Space, w.Key); !isKey {
 			l.rest = append(l.rest, alone...)
 		} else if l.sorter.add(w.Key, alone); l.sorter.full() {
 			if err := l.spill(ctx, &l.sorter, &l.keys); err != nil {
@@ -71,7 +71,7 @@ func (l *large) add(ctx context.Context, effects []byte) error {
 func (l *large) takeMembers(effects []byte) (others []byte) {
 	l.members = map[uint64][]byte{}
 	for w, alone := range store.Apart(effects) {
-		if _, id := command.Owner(w.Slot, w.Space, w.Key); id != 0 {
+		if _, id := layout.Owner(w.Slot, w.Space, w.Key); id != 0 {
 			l.members[id] = append(l.members[id], alone...)
 		} else {
 			others = append(others, alone...)
@@ -89,7 +89,7 @@ func (l *large) eachPart(ctx context.Context, settle func([]byte) ([]byte, error
 			return err
 		}
 		for w := range store.Writes(effects) {
-			for _, id := range command.SpreadIDs(w.Space, w.Key, w.Value) {
+			for _, id := range layout.SpreadIDs(w.Space, w.Key, w.Value) {
 				effects = append(effects, l.members[id]...)
 			}
 		}

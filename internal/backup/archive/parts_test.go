@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"github.com/homestead-db/homestead/internal/core/stream"
-	"github.com/homestead-db/homestead/internal/data/command"
+	"github.com/homestead-db/homestead/internal/data/restores"
 	"github.com/homestead-db/homestead/internal/storage/store"
 )
 
@@ -16,7 +16,7 @@ func (s *shard) readInParts(date stream.Date, inParts bool) (c content, erased, 
 	m := must(s.archive.At(s.Context(), date, nil))
 	c, m.InParts, m.Scratch = content{}, inParts, s.TempDir()
 	take := func(effects []byte) error {
-		for _, w := range command.Loadable(effects, nil, 0).Writes {
+		for _, w := range restores.Loadable(effects, nil, 0).Writes {
 			c.add(store.AppendPut(nil, w))
 		}
 		largest = max(largest, len(effects))

@@ -10,7 +10,7 @@ import (
 	"github.com/homestead-db/homestead/internal/base/partition"
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/stream"
-	"github.com/homestead-db/homestead/internal/data/command"
+	"github.com/homestead-db/homestead/internal/data/layout"
 	"github.com/homestead-db/homestead/internal/storage/store"
 )
 
@@ -171,7 +171,7 @@ func (r *reading) sortLog(ctx context.Context) error {
 // partitionOf relies on every write's changing a key's record, a header, a ONCE id or a loading list.
 func partitionOf(transaction []byte) (name []byte, found bool) {
 	for w := range store.Writes(transaction) {
-		if name, id := command.Owner(w.Slot, w.Space, w.Key); id == 0 && isUsers(w.Slot, name) {
+		if name, id := layout.Owner(w.Slot, w.Space, w.Key); id == 0 && isUsers(w.Slot, name) {
 			return name, true
 		}
 	}

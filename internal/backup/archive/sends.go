@@ -10,7 +10,7 @@ import (
 
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/stream"
-	"github.com/homestead-db/homestead/internal/data/command"
+	"github.com/homestead-db/homestead/internal/data/sends"
 	"github.com/homestead-db/homestead/internal/storage/store"
 )
 
@@ -30,7 +30,7 @@ func (m *Moment) CheckSends(ctx context.Context) error {
 		return nil
 	}
 	var mu sync.Mutex
-	var audit command.SendAudit
+	var audit sends.Audit
 	err := inParallel(ctx, len(shards), func(ctx context.Context, i int) error {
 		kept, _ := m.holders.SlotsOf(shards[i])
 		whole, err := m.eachLateEntry(ctx, shards[i], func(e *stream.Entry) {
@@ -47,7 +47,7 @@ func (m *Moment) CheckSends(ctx context.Context) error {
 		}
 		return m.Each(ctx, shards[i], func(p *Partition) error {
 			for w := range store.Writes(p.Effects) {
-				if command.IsOfSends(w) {
+				if sends.Owns(w) {
 					return fmt.Errorf("%w, and a gap in the backup of shard %d hides what became of its sends", ErrBrokenSends, shards[i])
 				}
 			}

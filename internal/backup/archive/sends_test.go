@@ -10,6 +10,7 @@ import (
 	"github.com/homestead-db/homestead/internal/core/stream"
 	"github.com/homestead-db/homestead/internal/data/command"
 	"github.com/homestead-db/homestead/internal/data/event"
+	"github.com/homestead-db/homestead/internal/data/sends"
 	"github.com/homestead-db/homestead/internal/storage/bucket/buckettest"
 )
 
@@ -18,7 +19,7 @@ func TestShardsEndsPartNoSendFromItsWriteInSilence(t *testing.T) {
 	s.run(0, []byte("ann"), command.Program{Mode: command.Atomic, Commands: [][][]byte{{[]byte("hs.send"), []byte("incr"), []byte("bob")}}})
 	var parcel event.Parcel
 	snapshot := s.bank.Snapshot()
-	s.check(command.Outboxes(snapshot, topology.SlotRange{End: topology.Slots}, func(send event.Send) { parcel.Sends = append(parcel.Sends, send) }))
+	s.check(sends.Outboxes(snapshot, topology.SlotRange{End: topology.Slots}, func(send event.Send) { parcel.Sends = append(parcel.Sends, send) }))
 	snapshot.Close()
 	s.run(0, []byte("bob"), command.RelayProgram(event.Deliver, event.Encode(&parcel)))
 	s.run(0, []byte("ann"), command.RelayProgram(event.Settle, event.Encode(&parcel)))

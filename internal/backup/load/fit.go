@@ -4,7 +4,8 @@ import (
 	"math"
 	"slices"
 
-	"github.com/homestead-db/homestead/internal/data/command"
+	"github.com/homestead-db/homestead/internal/data/engine"
+	"github.com/homestead-db/homestead/internal/data/layout"
 	"github.com/homestead-db/homestead/internal/data/rdb"
 )
 
@@ -22,16 +23,16 @@ func Fit(e *rdb.Entry, nowMillis int64) (obstacle string) {
 	longest, longestName := len(e.Text), 0
 	for _, m := range e.Members {
 		longest, longestName = max(longest, len(m.Name), len(m.Value)), max(longestName, len(m.Name))
-		if len(m.Name)+len(m.Value) > command.MaxValueBytes+command.MaxValueBytes/2 {
+		if len(m.Name)+len(m.Value) > layout.MaxValueBytes+layout.MaxValueBytes/2 {
 			return "a field and its value of over 12 MiB together"
 		}
 	}
 	switch {
-	case len(e.Key) > command.MaxKeyBytes:
+	case len(e.Key) > engine.MaxKeyBytes:
 		return "a name of over 64 KiB"
-	case longest > command.MaxValueBytes:
+	case longest > layout.MaxValueBytes:
 		return "a string or a member of over 8 MiB"
-	case e.Type == rdb.SortedSet && longestName > command.MaxKeyBytes:
+	case e.Type == rdb.SortedSet && longestName > engine.MaxKeyBytes:
 		return "a sorted set's member of over 64 KiB"
 	case e.FieldsExpire():
 		return fitExpiring(&e.Value)
@@ -51,7 +52,7 @@ func fitExpiring(v *rdb.Value) (obstacle string) {
 		}
 	}
 	switch {
-	case fields > command.MaxExpiringFields || nameBytes > command.MaxExpiringBytes:
+	case fields > engine.MaxExpiringFields || nameBytes > engine.MaxExpiringBytes:
 		return "over 10,000 fields that expire, or over 256 KiB of their names"
 	case len(v.Members) > mostFields || Size(v) > mostBytes:
 		return "fields that expire, in a hash of over 20,000 fields or 4 MiB"
@@ -68,7 +69,7 @@ func fitStream(s *rdb.StreamValue, whole bool, nowMillis int64) (obstacle string
 		return slices.ContainsFunc(g.Pending, func(p rdb.Pending) bool { return p.ID == rdb.ID{} || p.ID.Compare(s.LastID) > 0 })
 	}
 	switch {
-	case slices.ContainsFunc(s.Entries, func(e rdb.StreamEntry) bool { return entryBytes(e) > command.MaxValueBytes }):
+	case slices.ContainsFunc(s.Entries, func(e rdb.StreamEntry) bool { return entryBytes(e) > layout.MaxValueBytes }):
 		return "a stream's entry of over 8 MiB"
 	case anyGroup(longName):
 		return "a group or a consumer whose name has over 1,024 bytes"

@@ -11,7 +11,7 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
-	"github.com/homestead-db/homestead/internal/data/command"
+	"github.com/homestead-db/homestead/internal/data/engine"
 	"github.com/homestead-db/homestead/internal/data/rdb"
 )
 
@@ -212,7 +212,7 @@ func (r *pieceReader) scan(name string, width int) (members []rdb.Member) {
 
 // withDeadlines adds those to a hash's fields, and leaves out any that have gone since.
 func (r *pieceReader) withDeadlines(fields []rdb.Member) []rdb.Member {
-	if r.server.Format() < int(command.DeadlinesSince) {
+	if r.server.Format() < int(engine.DeadlinesSince) {
 		return fields
 	}
 	for run := range runs(fields, func(m rdb.Member) int { return memberBytes + len(m.Name) }) {

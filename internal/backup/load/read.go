@@ -11,6 +11,7 @@ import (
 	"github.com/redis/go-redis/v9"
 
 	"github.com/homestead-db/homestead/internal/data/command"
+	"github.com/homestead-db/homestead/internal/data/engine"
 	"github.com/homestead-db/homestead/internal/data/rdb"
 )
 
@@ -67,7 +68,7 @@ func (s *Server) Read(ctx context.Context, keys [][]byte) ([]*Item, error) {
 		case err == nil:
 			item.version, err = reply{answers[i]}.at(2).text(), s.fill(item, answers[i][0], answers[i][1])
 		case !s.IsHomestead():
-		case len(item.Key) > command.MaxKeyBytes: // so there is none
+		case len(item.Key) > engine.MaxKeyBytes: // so there is none
 			err = nil
 		case tooLarge(err) || err.Error() == command.ErrNotPortable.Error():
 			err = s.readInPieces(ctx, item)

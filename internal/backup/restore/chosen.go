@@ -16,7 +16,9 @@ import (
 	"github.com/homestead-db/homestead/internal/backup/archive"
 	"github.com/homestead-db/homestead/internal/backup/load"
 	"github.com/homestead-db/homestead/internal/base/topology"
-	"github.com/homestead-db/homestead/internal/data/command"
+	"github.com/homestead-db/homestead/internal/data/engine"
+	"github.com/homestead-db/homestead/internal/data/layout"
+	"github.com/homestead-db/homestead/internal/data/restores"
 	"github.com/homestead-db/homestead/internal/storage/store"
 )
 
@@ -86,7 +88,7 @@ func (j *job) restoreChosen(ctx context.Context, a *archive.Archive) error {
 // Another cluster's erasure would also void their replies here. Nor can its date be compared with that of one here, so any of those fails their steps.
 func (j *job) leaveErasureBehind(u *user) {
 	unkeyed := slices.DeleteFunc(slices.Clone(u.Writes[:u.Unkeyed]), func(w store.Write) bool {
-		_, _, tombstone := command.Erasure(w.Slot, w.Space, w.Key, w.Value)
+		_, _, tombstone := layout.Erasure(w.Slot, w.Space, w.Key, w.Value)
 		return tombstone
 	})
 	if j.foreign {
@@ -97,7 +99,7 @@ func (j *job) leaveErasureBehind(u *user) {
 
 // hasOnlyExpired reports whether a user without keys had some at the moment, and so is to be replaced all the same.
 func (j *job) hasOnlyExpired(p *archive.Partition) bool {
-	return j.Replace && command.Loadable(p.Effects, j.Pattern, j.moment.Date.Time().UnixMilli()).Keys > 0
+	return j.Replace && restores.Loadable(p.Effects, j.Pattern, j.moment.Date.Time().UnixMilli()).Keys > 0
 }
 
 // verifyChosen also refuses a name that the backup has nothing for, which is likely a mistake.
@@ -130,22 +132,22 @@ func (j *job) verifyChosen(ctx context.Context, shards []topology.Shard) error {
 // makeRoom returns the step that comes before a user's keys are put.
 func (j *job) makeRoom(u *user) load.Command {
 	if u.replaces {
-		return u.step(0, command.LoadClear, j.Pattern)
+		return u.step(0, restores.LoadClear, j.Pattern)
 	}
-	return u.step(0, command.LoadVacant, j.Pattern)
+	return u.step(0, restores.LoadVacant, j.Pattern)
 }
 
 // putStep returns the step that stores them. Without Replace it checks each key again, as clients go on writing.
 func (u *user) putStep() string {
 	if u.replaces {
-		return command.LoadPut
+		return restores.LoadPut
 	}
-	return command.LoadAdd
+	return restores.LoadAdd
 }
 
 // write returns one that has some steps, and that runs only if the user has a nonce's fence, or none for zero.
 func (j *job) write(u *user, fence uint64, steps ...load.Command) load.Command {
-	return once(u, slices.Insert(steps, 0, u.step(fence, command.LoadExpect, nil))...)
+	return once(u, slices.Insert(steps, 0, u.step(fence, restores.LoadExpect, nil))...)
 }
 
 func once(u *user, steps ...load.Command) load.Command {
@@ -167,22 +169,22 @@ func (s *sender) replace(to *load.Server, u *user) error {
 	added := *u
 	settle := func(err error) error {
 		switch inherits := !u.replaces && (s.foreign || string(s.Pattern) == "*"); {
-		case inherits && redis.HasErrorPrefix(err, command.LoadFencedCode):
+		case inherits && redis.HasErrorPrefix(err, restores.LoadFencedCode):
 			err = s.inherit(to, added)
-		case inherits && redis.HasErrorPrefix(err, command.LoadErasedCode) && backedUp.ErasedAt > added.ErasedAt && string(s.Pattern) == "*":
+		case inherits && redis.HasErrorPrefix(err, engine.ErasedCode) && backedUp.ErasedAt > added.ErasedAt && string(s.Pattern) == "*":
 			// The tombstone may be a piece that a whole restore has written, and then the fence is there too.
-			if refusal := s.inherit(to, backedUp); !redis.HasErrorPrefix(refusal, command.LoadFencedCode) {
+			if refusal := s.inherit(to, backedUp); !redis.HasErrorPrefix(refusal, restores.LoadFencedCode) {
 				err = refusal
 			}
 		}
 		return s.settle(u, err)
 	}
-	if len(u.pieces(command.LoadedBytes, command.LoadedWrites)) > 1 {
+	if len(u.pieces(restores.LoadedBytes, restores.LoadedWrites)) > 1 {
 		if err := s.putUnkeyed(to, u); err != nil {
 			return settle(err)
 		}
 	}
-	pieces := u.pieces(command.LoadedBytes, command.LoadedWrites)
+	pieces := u.pieces(restores.LoadedBytes, restores.LoadedWrites)
 	if len(pieces) > 1 {
 		return settle(s.replaceInSteps(to, u))
 	}
@@ -190,7 +192,7 @@ func (s *sender) replace(to *load.Server, u *user) error {
 	write := s.write(u, 0, s.afterRoom(u, u.step(mathrand.Uint64(), u.putStep(), pieces[0].effects))...)
 	judge := func(reply *redis.Cmd) error {
 		err := reply.Err()
-		if leftKeys(reply) || errors.Is(err, errTooSlow) || redis.HasErrorPrefix(err, command.LoadTooLarge) || s.Replace && redis.HasErrorPrefix(err, command.LoadFencedCode) {
+		if leftKeys(reply) || errors.Is(err, errTooSlow) || redis.HasErrorPrefix(err, restores.LoadTooLarge) || s.Replace && redis.HasErrorPrefix(err, restores.LoadFencedCode) {
 			err = s.replaceInSteps(to, u)
 		}
 		return settle(err)
@@ -218,7 +220,7 @@ func (s *sender) tryLarge(attempt context.Context, to *load.Server, u *user, wri
 		return reply
 	}
 	options := write[2:slices.Index(write, any("RUN"))]
-	switch empty := do(s.ctx, to, load.Atomically(u.name, options, u.step(0, command.LoadPut, nil))...); {
+	switch empty := do(s.ctx, to, load.Atomically(u.name, options, u.step(0, restores.LoadPut, nil))...); {
 	case redis.HasErrorPrefix(empty.Err(), "ONCE id was already used"): // so the write has run, and a repeat gets its answer
 		return do(s.ctx, to, write...)
 	case empty.Err() != nil:
@@ -229,10 +231,10 @@ func (s *sender) tryLarge(attempt context.Context, to *load.Server, u *user, wri
 
 // putUnkeyed stores a user's ONCE ids in writes of their own, so that the keys may still fit in one.
 func (s *sender) putUnkeyed(to *load.Server, u *user) error {
-	ids := &user{Load: command.Load{Writes: u.Writes[:u.Unkeyed]}}
+	ids := &user{Load: restores.Load{Writes: u.Writes[:u.Unkeyed]}}
 	u.Writes, u.Unkeyed = u.Writes[u.Unkeyed:], 0
 	for i, piece := range ids.pieces(pieceBytes, pieceWrites) {
-		put := u.step(0, command.LoadPut, piece.effects)
+		put := u.step(0, restores.LoadPut, piece.effects)
 		write := load.Atomically(u.name, nil, s.unlessSent(u, put)...)
 		if i == 0 && !u.replaces {
 			write = s.write(u, 0, s.afterRoom(u, put)...)
@@ -248,9 +250,9 @@ func (s *sender) putUnkeyed(to *load.Server, u *user) error {
 func (s *sender) replaceInSteps(to *load.Server, u *user) error {
 	nonce := mathrand.Uint64() | 1
 	if u.replaces {
-		return s.writeFenced(to, u, nonce, once(u, s.unlessSent(u, u.step(nonce, command.LoadFence, s.Pattern))...))
+		return s.writeFenced(to, u, nonce, once(u, s.unlessSent(u, u.step(nonce, restores.LoadFence, s.Pattern))...))
 	}
-	return s.writeFenced(to, u, nonce, s.write(u, 0, s.afterRoom(u, u.step(nonce, command.LoadFence, s.fenceLabel()))...))
+	return s.writeFenced(to, u, nonce, s.write(u, 0, s.afterRoom(u, u.step(nonce, restores.LoadFence, s.fenceLabel()))...))
 }
 
 // fenceLabel returns what a fence is to say of the keys behind it. That is the pattern, by which Replace takes it over. Another
@@ -273,7 +275,7 @@ func (j *job) addedLabel() []byte {
 func (s *sender) inherit(to *load.Server, u user) error {
 	nonce := mathrand.Uint64() | 1
 	u.replaces = true
-	return s.writeFenced(to, &u, nonce, once(&u, append([]load.Command{u.step(nonce, command.LoadInherit, s.addedLabel())}, s.unlessSent(&u)...)...))
+	return s.writeFenced(to, &u, nonce, once(&u, append([]load.Command{u.step(nonce, restores.LoadInherit, s.addedLabel())}, s.unlessSent(&u)...)...))
 }
 
 // writeFenced begins with the write that fences a user. An interruption waits for it from then on.
@@ -286,11 +288,11 @@ func (s *sender) writeFenced(to *load.Server, u *user, nonce uint64, fence load.
 	}
 	err := s.writeSteps(ctx, to, u, nonce)
 	if err == nil {
-		err = do(ctx, to, s.write(u, nonce, u.step(nonce, command.LoadUnfence, nil))...).Err()
+		err = do(ctx, to, s.write(u, nonce, u.step(nonce, restores.LoadUnfence, nil))...).Err()
 	}
-	if redis.HasErrorPrefix(err, command.LoadFencedCode) {
+	if redis.HasErrorPrefix(err, restores.LoadFencedCode) {
 		return fmt.Errorf("partition %.64q: %w", u.name, err)
-	} else if err == nil || redis.HasErrorPrefix(err, command.LoadErasedCode) {
+	} else if err == nil || redis.HasErrorPrefix(err, engine.ErasedCode) {
 		return err
 	} else if s.foreign {
 		return fmt.Errorf("partition %.64q refuses its clients until the same command has finished: %s", u.name, err.Error())
@@ -314,7 +316,7 @@ func (s *sender) writeSteps(ctx context.Context, to *load.Server, u *user, nonce
 		}
 		err = writing.Wait()
 	}
-	if redis.HasErrorPrefix(err, command.LoadExistsCode) {
+	if redis.HasErrorPrefix(err, engine.ExistsCode) {
 		return fmt.Errorf("a client has written one of the chosen keys of partition %.64q meanwhile, so it is only partly restored; --replace overwrites that", u.name)
 	}
 	return err
@@ -326,13 +328,13 @@ func (j *job) settle(u *user, err error) (fatal error) {
 		switch {
 		case err == nil:
 			r.Users, r.Keys = r.Users+1, r.Keys+int64(u.Keys)
-		case redis.HasErrorPrefix(err, command.LoadErasedCode) && j.foreign:
+		case redis.HasErrorPrefix(err, engine.ErasedCode) && j.foreign:
 			r.OtherErasure, r.OtherErasureExample = r.OtherErasure+1, u.name
-		case redis.HasErrorPrefix(err, command.LoadErasedCode):
+		case redis.HasErrorPrefix(err, engine.ErasedCode):
 			r.Erased++
-		case redis.HasErrorPrefix(err, command.LoadExistsCode), !j.Replace && redis.HasErrorPrefix(err, command.LoadFencedCode):
+		case redis.HasErrorPrefix(err, engine.ExistsCode), !j.Replace && redis.HasErrorPrefix(err, restores.LoadFencedCode):
 			r.Exist, r.Example = r.Exist+1, u.name
-		case redis.HasErrorPrefix(err, command.LoadSendsCode):
+		case redis.HasErrorPrefix(err, restores.LoadSendsCode):
 			r.WithSends, r.SendsExample = r.WithSends+1, u.name
 		default:
 			fatal = err

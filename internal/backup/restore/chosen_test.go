@@ -16,7 +16,8 @@ import (
 	"github.com/homestead-db/homestead/internal/backup/archive"
 	"github.com/homestead-db/homestead/internal/backup/load"
 	"github.com/homestead-db/homestead/internal/base/resp"
-	"github.com/homestead-db/homestead/internal/data/command"
+	"github.com/homestead-db/homestead/internal/data/layout"
+	"github.com/homestead-db/homestead/internal/data/restores"
 )
 
 func TestALargeWriteIsGivenUpOnlyOnceItCannotRun(t *testing.T) {
@@ -47,7 +48,7 @@ func TestALargeWriteIsGivenUpOnlyOnceItCannotRun(t *testing.T) {
 		}
 		server := dialMock(t, serve)
 		u := &user{name: []byte("ann")}
-		write := once(u, u.step(1, command.LoadPut, []byte("large")))
+		write := once(u, u.step(1, restores.LoadPut, []byte("large")))
 		err := new(job).newSender(t.Context()).tryLarge(attempt, server, u, write).Err()
 		if _, usedUp := ran.Load(write[3]); !usedUp || errors.Is(err, errTooSlow) == arrives || arrives && err != nil {
 			t.Errorf("a write that has arrived (%t) gives %v, and its id is used up: %t", arrives, err, usedUp)
@@ -115,7 +116,7 @@ func TestARestoreSoonLeavesAHomeThatIsSilent(t *testing.T) {
 
 // An order may have given that erasure up. Its tombstone would then hide the user in every moment between the order and the restore.
 func TestAChosenUserBringsNoTombstone(t *testing.T) {
-	tombstone := command.Tombstone([]byte("ann"), 5)
+	tombstone := layout.Tombstone([]byte("ann"), 5)
 	for foreign, erasedAt := range map[bool]int64{false: 5, true: 0} {
 		j := &job{foreign: foreign}
 		u := j.userOf(&archive.Partition{Name: []byte("ann"), Effects: tombstone})

@@ -14,7 +14,8 @@ import (
 	"github.com/homestead-db/homestead/internal/backup/load"
 	"github.com/homestead-db/homestead/internal/backup/pull"
 	"github.com/homestead-db/homestead/internal/base/partition"
-	"github.com/homestead-db/homestead/internal/data/command"
+	"github.com/homestead-db/homestead/internal/data/layout"
+	"github.com/homestead-db/homestead/internal/data/restores"
 	outcomes "github.com/homestead-db/homestead/internal/storage/once"
 	"github.com/homestead-db/homestead/internal/storage/store"
 )
@@ -66,7 +67,7 @@ func (m *Import) CopyOnceIDs(ctx context.Context) error {
 	loader := m.To.NewLoader(ctx)
 	put := func(u *user) error {
 		for _, piece := range u.pieces(pieceBytes, pieceWrites) {
-			if err := loader.Do(u.name, u.step(0, command.LoadPut, piece.effects), nil); err != nil {
+			if err := loader.Do(u.name, u.step(0, restores.LoadPut, piece.effects), nil); err != nil {
 				return err
 			}
 		}
@@ -83,7 +84,7 @@ func (m *Import) CopyOnceIDs(ctx context.Context) error {
 			}
 		}
 		if u.Counter != nil {
-			u.Writes = append(u.Writes, command.CounterWrite(u.name, u.Counter))
+			u.Writes = append(u.Writes, restores.CounterWrite(u.name, u.Counter))
 		}
 		return put(u)
 	}, func(u *user) error {
@@ -94,7 +95,7 @@ func (m *Import) CopyOnceIDs(ctx context.Context) error {
 			outcome, _ := outcomes.Parse(w.Value)
 			outcome.RESP2, outcome.RESP3 = []byte(outcomes.ErasedReply), nil // Its digest tells a repeat from another use of the id.
 			w.Value = outcome.Append(nil)
-			u.Writes[i] = command.MoveOutcome(w, u.name, outcome.Deadline)
+			u.Writes[i] = restores.MoveOutcome(w, u.name, outcome.Deadline)
 		}
 		return put(u)
 	})
@@ -130,9 +131,9 @@ func (m *Import) each(ctx context.Context, visitors ...func(*user) error) error 
 }
 
 func idsOf(p *archive.Partition, nowMillis int64) *user {
-	u := &user{name: p.Name, Load: command.Loadable(p.Effects, nil, nowMillis)}
+	u := &user{name: p.Name, Load: restores.Loadable(p.Effects, nil, nowMillis)}
 	for _, w := range u.Writes {
-		if key, ok := command.UserKey(w.Space, w.Key); ok && bytes.Equal(key, p.Name) {
+		if key, ok := layout.UserKey(w.Space, w.Key); ok && bytes.Equal(key, p.Name) {
 			u.Keys--
 		}
 	}
@@ -144,7 +145,7 @@ func idsOf(p *archive.Partition, nowMillis int64) *user {
 func movedIDs(writes []store.Write, name []byte, nowMillis int64) (ids []store.Write) {
 	for _, w := range writes {
 		if w.Space == store.Outcomes && !outcomes.IsMarker(w.Key) {
-			ids = append(ids, command.MoveOutcome(w, name, nowMillis))
+			ids = append(ids, restores.MoveOutcome(w, name, nowMillis))
 		}
 	}
 	return ids

@@ -16,7 +16,9 @@ import (
 	"github.com/homestead-db/homestead/internal/backup/load"
 	"github.com/homestead-db/homestead/internal/base/partition"
 	"github.com/homestead-db/homestead/internal/base/topology"
-	"github.com/homestead-db/homestead/internal/data/command"
+	"github.com/homestead-db/homestead/internal/data/engine"
+	"github.com/homestead-db/homestead/internal/data/layout"
+	"github.com/homestead-db/homestead/internal/data/restores"
 )
 
 // This file has the writes that a whole restore makes for one user.
@@ -59,7 +61,7 @@ func (s *sender) putInParts(p *archive.Partition, u *user, nonce uint64) error {
 	unkeyed := s.judgeOf(u)
 	send := func(stages ...[]load.Command) error {
 		return s.sendStages(s.serverFor(region), u.name, stages, func(reply *redis.Cmd) error {
-			if redis.HasErrorPrefix(reply.Err(), command.LoadErasedCode) {
+			if redis.HasErrorPrefix(reply.Err(), engine.ErasedCode) {
 				erased.Store(true)
 			}
 			return unkeyed(reply)
@@ -69,7 +71,7 @@ func (s *sender) putInParts(p *archive.Partition, u *user, nonce uint64) error {
 		return err
 	}
 	err := p.Parts(func(effects []byte) error {
-		part := &user{name: u.name, Load: command.Loadable(effects, nil, s.nowMillis), lease: u.lease}
+		part := &user{name: u.name, Load: restores.Loadable(effects, nil, s.nowMillis), lease: u.lease}
 		part.ErasedAt, u.Keys, u.Lost = u.ErasedAt, u.Keys+part.Keys, u.Lost+part.Lost
 		if err := send(s.stagesOf(part, part.pieces(pieceBytes, pieceWrites), nonce)...); err != nil {
 			return err
@@ -105,14 +107,14 @@ func (s *sender) countUser(p *archive.Partition, u *user) {
 
 // fencing returns the first stage of a user who is written in several. All runs give the same id, or one could fence a user whom another has finished.
 func (u *user) fencing(nonce uint64) []load.Command {
-	return []load.Command{load.Atomically(u.name, []any{"ONCE", fmt.Sprint(onceIDPrefix, nonce)}, u.step(nonce, command.LoadFence, nil))}
+	return []load.Command{load.Atomically(u.name, []any{"ONCE", fmt.Sprint(onceIDPrefix, nonce)}, u.step(nonce, restores.LoadFence, nil))}
 }
 
 // stagesOf returns those that put some pieces.
 func (s *sender) stagesOf(u *user, pieces []piece, nonce uint64) (stages [][]load.Command) {
 	var first, closing []load.Command
 	for _, piece := range pieces {
-		if write := u.step(nonce, command.LoadPut, piece.effects); !piece.closes {
+		if write := u.step(nonce, restores.LoadPut, piece.effects); !piece.closes {
 			first = append(first, write)
 		} else if closing = append(closing, write); len(closing) == maxWaiting {
 			stages, first, closing = append(stages, first, closing), nil, nil
@@ -125,7 +127,7 @@ func (s *sender) stagesOf(u *user, pieces []piece, nonce uint64) (stages [][]loa
 // ending returns a user's last stage. An earlier run may have fenced keys that have expired since.
 func (s *sender) ending(p *archive.Partition, u *user, nonce uint64, mayBeFenced bool) (last []load.Command) {
 	if mayBeFenced && !p.Fenced() {
-		last = append(last, u.step(nonce, command.LoadUnfence, nil))
+		last = append(last, u.step(nonce, restores.LoadUnfence, nil))
 	}
 	if region, pinned := s.homeOf(p); s.cluster.Has(region) && pinned {
 		last = append(last, load.Command{"HS.MOVE", u.name, region, "PIN", "FENCED"})
@@ -145,7 +147,7 @@ func (s *sender) flushIfFull() error {
 // judgeOf returns that of a user's writes. If the cluster has erased them, it stores what must outlast that.
 func (s *sender) judgeOf(u *user) load.Judge {
 	unkeyed, keys := slices.Clone(u.Writes[:u.Unkeyed]), int64(u.Keys)
-	left := &user{name: u.name, Load: command.Load{ErasedAt: math.MaxInt64}, lease: u.lease}
+	left := &user{name: u.name, Load: restores.Load{ErasedAt: math.MaxInt64}, lease: u.lease}
 	putLeft := sync.OnceValue(func() error {
 		if keys > 0 {
 			s.count(func(r *Result) { r.Keys, r.Users, r.Erased = r.Keys-keys, r.Users-1, r.Erased+1 })
@@ -157,12 +159,12 @@ func (s *sender) judgeOf(u *user) load.Judge {
 		}
 		var writes []load.Command
 		for _, piece := range left.pieces(pieceBytes, pieceWrites) {
-			writes = append(writes, left.step(0, command.LoadPut, piece.effects))
+			writes = append(writes, left.step(0, restores.LoadPut, piece.effects))
 		}
 		return s.near.RunAll(s.ctx, writes)
 	})
 	return func(reply *redis.Cmd) error {
-		if redis.HasErrorPrefix(reply.Err(), command.LoadErasedCode) {
+		if redis.HasErrorPrefix(reply.Err(), engine.ErasedCode) {
 			return putLeft()
 		}
 		return unlessErased(reply)
@@ -193,7 +195,7 @@ func (s *sender) sendStages(to *load.Server, name []byte, stages [][]load.Comman
 
 // unlessErased also passes a step that has run under its ONCE id with an earlier deadline. One that came too late has not used its id.
 func unlessErased(reply *redis.Cmd) error {
-	if redis.HasErrorPrefix(reply.Err(), command.LoadErasedCode) || redis.HasErrorPrefix(reply.Err(), "ONCE id was already used") {
+	if redis.HasErrorPrefix(reply.Err(), engine.ErasedCode) || redis.HasErrorPrefix(reply.Err(), "ONCE id was already used") {
 		return nil
 	}
 	return reply.Err()
@@ -211,7 +213,7 @@ func (j *job) repeatErasures(ctx context.Context, shard topology.Shard) error {
 			continue
 		}
 		u := j.erasedUser([]byte(name), atMillis)
-		if err := s.send(j.near, u.name, u.step(0, command.LoadPut, nil), func(reply *redis.Cmd) error {
+		if err := s.send(j.near, u.name, u.step(0, restores.LoadPut, nil), func(reply *redis.Cmd) error {
 			if reply.Err() != nil {
 				return unlessErased(reply)
 			}
@@ -225,20 +227,20 @@ func (j *job) repeatErasures(ctx context.Context, shard topology.Shard) error {
 
 // erasedUser returns one whose steps fail once the cluster has an erasure too.
 func (j *job) erasedUser(name []byte, atMillis int64) *user {
-	return &user{name: name, Load: command.Load{ErasedAt: atMillis - 1}, lease: j.lease}
+	return &user{name: name, Load: restores.Load{ErasedAt: atMillis - 1}, lease: j.lease}
 }
 
 // erase deletes the keys first. The tombstone says that all is done, should this run be interrupted too.
 // It gets the backup's date, as the sends that must fail have theirs by the same clocks.
 func (j *job) erase(ctx context.Context, u *user) error {
-	backdate := (&user{name: u.name, Load: command.Load{ErasedAt: math.MaxInt64}}).step(0, command.LoadPut, command.Tombstone(u.name, u.ErasedAt+1))
+	backdate := (&user{name: u.name, Load: restores.Load{ErasedAt: math.MaxInt64}}).step(0, restores.LoadPut, layout.Tombstone(u.name, u.ErasedAt+1))
 	for {
-		if left, err := do(ctx, j.near, u.step(0, command.LoadClear, []byte("*"))...).Int(); redis.HasErrorPrefix(err, command.LoadErasedCode) {
+		if left, err := do(ctx, j.near, u.step(0, restores.LoadClear, []byte("*"))...).Int(); redis.HasErrorPrefix(err, engine.ErasedCode) {
 			return nil
 		} else if err != nil {
 			return fmt.Errorf("erasing %.64q: %w", u.name, err)
 		} else if left == 0 {
-			return unlessErased(do(ctx, j.near, load.Atomically(u.name, nil, u.step(0, command.LoadPut, nil), load.Command{"HS.ERASE", u.name}, backdate)...))
+			return unlessErased(do(ctx, j.near, load.Atomically(u.name, nil, u.step(0, restores.LoadPut, nil), load.Command{"HS.ERASE", u.name}, backdate)...))
 		}
 	}
 }

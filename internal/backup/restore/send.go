@@ -11,24 +11,25 @@ import (
 
 	"github.com/homestead-db/homestead/internal/backup/archive"
 	"github.com/homestead-db/homestead/internal/backup/load"
-	"github.com/homestead-db/homestead/internal/data/command"
+	"github.com/homestead-db/homestead/internal/data/layout"
+	"github.com/homestead-db/homestead/internal/data/restores"
 	"github.com/homestead-db/homestead/internal/storage/store"
 )
 
 // These bound each piece of a user who is written in several.
-const pieceBytes, pieceWrites = command.LoadedPieceBytes, 1000
+const pieceBytes, pieceWrites = restores.LoadedPieceBytes, 1000
 
 // A user is what is to be written of a partition.
 type user struct {
 	name []byte
-	command.Load
+	restores.Load
 	lease *lease // nil unless its steps have a deadline
 	// replaces says that their chosen keys may be overwritten.
 	replaces bool
 }
 
 func (j *job) userOf(p *archive.Partition) *user {
-	return &user{p.Name, command.Loadable(p.Effects, j.Pattern, j.nowMillis), j.lease, j.Replace}
+	return &user{p.Name, restores.Loadable(p.Effects, j.Pattern, j.nowMillis), j.lease, j.Replace}
 }
 
 func (u *user) step(nonce uint64, step string, data []byte) load.Command {
@@ -41,7 +42,7 @@ func (u *user) step(nonce uint64, step string, data []byte) load.Command {
 
 // idleStep returns a write that stores nothing. With a lease, it fails as any other step of that would.
 func idleStep(name []byte, l *lease) load.Command {
-	return (&user{name: name, Load: command.Load{ErasedAt: math.MaxInt64}, lease: l}).step(0, command.LoadPut, nil)
+	return (&user{name: name, Load: restores.Load{ErasedAt: math.MaxInt64}, lease: l}).step(0, restores.LoadPut, nil)
 }
 
 // A piece is the effects of one HS.LOAD.
@@ -65,7 +66,7 @@ func (u *user) pieces(mostBytes, mostWrites int) (all []piece) {
 		if count == mostWrites || len(effects)+len(w.Key)+len(w.Value) > mostBytes {
 			end()
 		}
-		if _, id := command.Owner(w.Slot, w.Space, w.Key); id == 0 && split {
+		if _, id := layout.Owner(w.Slot, w.Space, w.Key); id == 0 && split {
 			end()
 			all, members, split = append(all, piece{store.AppendPut(nil, w), true}), false, false
 		} else {

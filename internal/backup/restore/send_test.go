@@ -8,7 +8,9 @@ import (
 	"github.com/homestead-db/homestead/internal/backup/archive"
 	"github.com/homestead-db/homestead/internal/base/partition"
 	"github.com/homestead-db/homestead/internal/data/command"
+	"github.com/homestead-db/homestead/internal/data/engine"
 	"github.com/homestead-db/homestead/internal/data/event"
+	"github.com/homestead-db/homestead/internal/data/layout"
 	"github.com/homestead-db/homestead/internal/storage/store"
 )
 
@@ -19,7 +21,7 @@ func TestOnlyTheRecordOfASplitCollectionWaitsForOtherPieces(t *testing.T) {
 		for _, kind := range writes {
 			u.Writes = append(u.Writes, store.Write{Space: store.Members, Key: []byte("12345678p")})
 			if kind == 'k' {
-				u.Writes[len(u.Writes)-1] = store.Write{Space: store.Records, Key: command.AppendRecordKey(nil, []byte("k"))}
+				u.Writes[len(u.Writes)-1] = store.Write{Space: store.Records, Key: layout.AppendRecordKey(nil, []byte("k"))}
 			}
 		}
 		var got []string
@@ -50,7 +52,7 @@ func TestOnlyAWholeRestoreLeavesANoteOfAFeed(t *testing.T) {
 	var tx store.Tx
 	pending := bank.NewPending()
 	pending.Begin(&tx, partition.Slot(p.Name))
-	new(command.Runner).Run(new(command.RelayProgram(event.Open, feed.Key(0), event.Encode(feed))), &tx, command.Env{Partition: p.Name}, nil)
+	new(command.Runner).Run(new(command.RelayProgram(event.Open, feed.Key(0), event.Encode(feed))), &tx, engine.Env{Partition: p.Name}, nil)
 	p.Effects = pending.Commit(&tx, 1, nil)
 	for want, pattern := range [][]byte{0: []byte("*"), 1: nil} {
 		if u := (&job{Options: Options{Pattern: pattern}}).userOf(p); len(u.Writes) != want || u.Unkeyed != want {

@@ -7,20 +7,21 @@ import (
 
 	"github.com/homestead-db/homestead/internal/backup/archive"
 	"github.com/homestead-db/homestead/internal/backup/load"
-	"github.com/homestead-db/homestead/internal/data/command"
+	"github.com/homestead-db/homestead/internal/data/restores"
+	"github.com/homestead-db/homestead/internal/data/sends"
 )
 
 // A send is any command, so nobody knows its inverse, or which keys paid for it. To take one side back would
 // leave the other standing. So a chosen user who has made or received one since the moment is left alone.
 
-const errOtherSends load.Refusal = command.LoadSendsCode
+const errOtherSends load.Refusal = restores.LoadSendsCode
 
 // unlessSent puts the step by which a user's home tests that before some others.
 func (j *job) unlessSent(u *user, steps ...load.Command) []load.Command {
 	if j.BreakSends {
 		return steps
 	}
-	return slices.Insert(steps, 0, u.step(0, command.LoadCounter, u.Counter))
+	return slices.Insert(steps, 0, u.step(0, restores.LoadCounter, u.Counter))
 }
 
 // afterRoom puts both unlessSent and makeRoom before some steps. The first must see the keys, but a user who has some is reported for that.
@@ -38,7 +39,7 @@ func (j *job) captureSends(ctx context.Context) error {
 	}
 	j.sends = map[string]uint64{}
 	err := eachPresent(ctx, j.cluster, j.Partitions, j.Scratch, j.Log, func(p *archive.Partition) error {
-		if digest := command.DigestOfSends(p.Effects); digest != 0 {
+		if digest := sends.Digest(p.Effects); digest != 0 {
 			j.sends[string(p.Name)] = digest
 		}
 		return nil
@@ -51,5 +52,5 @@ func (j *job) captureSends(ctx context.Context) error {
 
 // hasOtherSends reports what captureSends has found of a user.
 func (j *job) hasOtherSends(p *archive.Partition) bool {
-	return j.sends != nil && j.sends[string(p.Name)] != command.DigestOfSends(p.Effects)
+	return j.sends != nil && j.sends[string(p.Name)] != sends.Digest(p.Effects)
 }

@@ -19,8 +19,8 @@ import (
 	"github.com/homestead-db/homestead/internal/backup/load"
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/stream"
-	"github.com/homestead-db/homestead/internal/data/command"
 	"github.com/homestead-db/homestead/internal/data/event"
+	"github.com/homestead-db/homestead/internal/data/restores"
 )
 
 // A whole restore notes its progress in the cluster that it fills, so any machine can go on
@@ -91,7 +91,7 @@ func (j *job) notePlan(ctx context.Context, p plan) error {
 	}
 	key := []byte(NoteKey)
 	err := do(ctx, j.near, load.Atomically(key, nil, idleStep(key, endless), load.Command{"HSETNX", key, planField, p.String()})...).Err()
-	if redis.HasErrorPrefix(err, command.LoadLiftedCode) {
+	if redis.HasErrorPrefix(err, restores.LoadLiftedCode) {
 		j.raised = false
 		return errRevoked
 	}
@@ -258,7 +258,7 @@ func (j *job) fillAll(ctx context.Context, a *archive.Archive) error {
 	}
 	if errors.Is(err, errRevoked) {
 		return err
-	} else if redis.HasErrorPrefix(err, command.LoadLiftedCode) {
+	} else if redis.HasErrorPrefix(err, restores.LoadLiftedCode) {
 		return errUnfenced
 	} else if err != nil {
 		return fmt.Errorf("%w; the same command goes on from here", err)
@@ -336,7 +336,7 @@ func (j *job) leavesOutNote(p *archive.Partition) bool {
 	if string(p.Name) != NoteKey {
 		return false
 	}
-	j.count(func(r *Result) { r.HadNote = command.Loadable(p.Effects, nil, j.nowMillis).Keys > 0 })
+	j.count(func(r *Result) { r.HadNote = restores.Loadable(p.Effects, nil, j.nowMillis).Keys > 0 })
 	return true
 }
 

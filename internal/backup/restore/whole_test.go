@@ -14,7 +14,7 @@ import (
 	"github.com/homestead-db/homestead/internal/backup/pull"
 	"github.com/homestead-db/homestead/internal/base/partition"
 	"github.com/homestead-db/homestead/internal/base/resp"
-	"github.com/homestead-db/homestead/internal/data/command"
+	"github.com/homestead-db/homestead/internal/data/restores"
 )
 
 // jobAgainst returns one whose cluster of four shards gives some requests an error, and all others zero.
@@ -44,8 +44,8 @@ func jobAgainst(t *testing.T, code string, refuses func(words []string) bool) *j
 
 func TestARunThatIsGivenUpErasesNobodyAndLeavesNoNote(t *testing.T) {
 	withDeadline := regexp.MustCompile(`(clear \*|put ) \d+( \d+ |$)`)
-	j := jobAgainst(t, command.LoadLiftedCode, func(words []string) bool { return withDeadline.MatchString(strings.Join(words, " ")) })
-	if err := j.erase(t.Context(), j.erasedUser([]byte("ann"), 1)); !redis.HasErrorPrefix(err, command.LoadLiftedCode) {
+	j := jobAgainst(t, restores.LoadLiftedCode, func(words []string) bool { return withDeadline.MatchString(strings.Join(words, " ")) })
+	if err := j.erase(t.Context(), j.erasedUser([]byte("ann"), 1)); !redis.HasErrorPrefix(err, restores.LoadLiftedCode) {
 		t.Errorf("an erasure gives %v", err)
 	}
 	if err := j.notePlan(t.Context(), plan{}); !errors.Is(err, errRevoked) {

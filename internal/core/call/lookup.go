@@ -3,7 +3,7 @@ package call
 import (
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/lane"
-	"github.com/homestead-db/homestead/internal/data/command"
+	"github.com/homestead-db/homestead/internal/data/engine"
 )
 
 // MaxLookups are made together.
@@ -13,7 +13,7 @@ const MaxLookups = 32
 type Lookups struct {
 	Keys []Lookup
 	// Env is the world in which the reads of those that are Ready are to run.
-	Env command.Env
+	Env engine.Env
 	// Values has the copies that the keys were given. It is reused for the next keys.
 	Values []byte
 }

@@ -3,7 +3,7 @@ package cell
 import (
 	"time"
 
-	"github.com/homestead-db/homestead/internal/data/command"
+	"github.com/homestead-db/homestead/internal/data/engine"
 )
 
 // VoidLeases gives up all that the replica holds for a limited time, and asks for it
@@ -21,10 +21,10 @@ func (c *Cell) VoidLeases() {
 }
 
 // programEnv returns the world for a program that runs now.
-func (c *Cell) programEnv(partition []byte, seed uint64, now time.Duration) command.Env {
+func (c *Cell) programEnv(partition []byte, seed uint64, now time.Duration) engine.Env {
 	date, known := c.clock.Date(now)
 	earliest := date.Earliest.Milliseconds()
-	return command.Env{
+	return engine.Env{
 		Cluster: c.cluster.ID, Founding: c.env.Founding(), Partition: partition, Confined: true, Seed: seed, Format: c.format.Version(),
 		NowMillis: earliest, SpreadMillis: date.Latest.Milliseconds() - earliest, Undated: !known,
 	}

@@ -11,7 +11,7 @@ import (
 	"github.com/homestead-db/homestead/internal/core/forward"
 	"github.com/homestead-db/homestead/internal/core/lane"
 	"github.com/homestead-db/homestead/internal/core/split"
-	"github.com/homestead-db/homestead/internal/data/command"
+	"github.com/homestead-db/homestead/internal/data/engine"
 	"github.com/homestead-db/homestead/internal/storage/store"
 )
 
@@ -43,9 +43,9 @@ func (c *Cell) resetForwarder() {
 type forwarding struct{ *leader }
 
 func (f forwarding) Read(r *forward.Request, loaded *store.ReadSet) forward.Reading {
-	brevity := command.Brief
+	brevity := engine.Brief
 	if r.From == 0 { // as in TryRead, which an expensive run would leave nothing loaded for
-		brevity = command.Ample
+		brevity = engine.Ample
 	}
 	if b := f.basisFor(r); b.view != nil {
 		return f.read(b, &f.scratch, r.Call, r.Hash, reach{loaded: loaded, brevity: brevity})

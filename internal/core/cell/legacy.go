@@ -5,7 +5,7 @@ import (
 	"github.com/homestead-db/homestead/internal/core/group"
 	"github.com/homestead-db/homestead/internal/core/lane"
 	"github.com/homestead-db/homestead/internal/core/receiver"
-	"github.com/homestead-db/homestead/internal/data/command"
+	"github.com/homestead-db/homestead/internal/data/layout"
 )
 
 // This file replays the records that only formats 1 and 2 wrote. Those loaded a copy over the
@@ -27,7 +27,7 @@ func (c *Cell) replayChunk(r *receiver.Chunk) {
 		c.store().Erase()
 		c.lanes.Tear = lane.Tear{Torn: true}
 	}
-	c.must(c.store().Apply(command.UpgradeEffects(r.Effects)))
+	c.must(c.store().Apply(layout.UpgradeEffects(r.Effects)))
 	if len(r.Next) == 0 {
 		cp := c.emptyCheckpoint(group.Members{})
 		c.must(c.decodeCheckpoint(r.Checkpoint, cp))
@@ -47,7 +47,7 @@ func (c *Cell) replayMerge(m *lane.Merge) {
 
 func (c *Cell) replayPrune(r *prune) {
 	if c.lanes.Tear.Floor != (lane.Vector{}) {
-		c.must(c.store().Apply(command.UpgradeEffects(r.Effects)))
+		c.must(c.store().Apply(layout.UpgradeEffects(r.Effects)))
 	}
 }
 

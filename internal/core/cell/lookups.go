@@ -5,7 +5,7 @@ import (
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/core/lane"
 	"github.com/homestead-db/homestead/internal/core/sequencer"
-	"github.com/homestead-db/homestead/internal/data/command"
+	"github.com/homestead-db/homestead/internal/data/layout"
 	"github.com/homestead-db/homestead/internal/storage/store"
 )
 
@@ -51,7 +51,7 @@ func (f *Finder) Add(c *Cell, l *call.Lookup, hash uint64) {
 	}
 	c.account.Count(1, f.sources[i].at)
 	start := len(f.storeKeys)
-	f.storeKeys = command.AppendRecordKeyIn(f.storeKeys, l.Key, l.Partition, hash)
+	f.storeKeys = layout.AppendRecordKeyIn(f.storeKeys, l.Key, l.Partition, hash)
 	f.glances.Add(c.store(), l.Slot, l.Partition, f.storeKeys[start:], true)
 	f.sources[i].policy.Expect(&f.glances.Batch, hash)
 	f.sought = append(f.sought, sought{Lookup: l, hash: hash, source: i})

@@ -9,6 +9,7 @@ import (
 	"github.com/homestead-db/homestead/internal/core/forward"
 	"github.com/homestead-db/homestead/internal/core/sequencer"
 	"github.com/homestead-db/homestead/internal/data/command"
+	"github.com/homestead-db/homestead/internal/data/layout"
 	"github.com/homestead-db/homestead/internal/storage/store"
 )
 
@@ -112,7 +113,7 @@ func (l *leader) overdueKeys(now time.Duration) step {
 			err = data.Read(&tx, partition.Slot(name), func() {
 				header, malformed := sequencer.Header(&tx, l.cluster, name, partition.Hash(name))
 				if homed = malformed == nil && tx.Err() == nil && owned.Has(header.Lane.Native()); homed {
-					tx.Find(command.AppendRecordKey(nil, keys[i]))
+					tx.Find(layout.AppendRecordKey(nil, keys[i]))
 				}
 			})
 			if homed {

@@ -10,7 +10,7 @@ import (
 	"github.com/homestead-db/homestead/internal/core/cell"
 	"github.com/homestead-db/homestead/internal/core/founding"
 	"github.com/homestead-db/homestead/internal/core/router"
-	"github.com/homestead-db/homestead/internal/data/command"
+	"github.com/homestead-db/homestead/internal/data/engine"
 	"github.com/homestead-db/homestead/internal/transport"
 )
 
@@ -28,7 +28,7 @@ func (f *frameSizes) Send(_ topology.NodeID, _ transport.Class, frame []byte) {
 func TestLargestReplyFitsAfterAFrameThatIsNearlyFull(t *testing.T) {
 	env := new(frameSizes)
 	out := (&Host{env: env, founding: new(founding.Member)}).newOutbox()
-	for _, bytes := range []int{frameBytes - 64, command.MaxReplyBytes} {
+	for _, bytes := range []int{frameBytes - 64, engine.MaxReplyBytes} {
 		out.add(1, transport.Calls, 0, &router.Outcome{Result: call.Result{Reply: make([]byte, bytes)}})
 	}
 	if out.flush(cell.Prompt); len(env.sent) != 2 || env.sent[1] > transport.MaxFrameBytes {

@@ -6,6 +6,7 @@ import (
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/split"
 	"github.com/homestead-db/homestead/internal/data/command"
+	"github.com/homestead-db/homestead/internal/data/layout"
 	"github.com/homestead-db/homestead/internal/storage/once"
 	"github.com/homestead-db/homestead/internal/storage/store"
 )
@@ -66,7 +67,7 @@ func undo(chunk []byte, slots topology.SlotRange, parent bool, date time.Duratio
 		switch {
 		case !slots.Has(w.Slot):
 		case w.Space != store.Outcomes:
-			if name, _ := command.Owner(w.Slot, w.Space, w.Key); !split.IsLanes(name) {
+			if name, _ := layout.Owner(w.Slot, w.Space, w.Key); !split.IsLanes(name) {
 				effects = store.AppendDelete(effects, w)
 			}
 		case parent && !once.IsMarker(w.Key):

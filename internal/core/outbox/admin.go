@@ -14,6 +14,7 @@ import (
 	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/data/command"
+	"github.com/homestead-db/homestead/internal/data/engine"
 	"github.com/homestead-db/homestead/internal/data/event"
 )
 
@@ -188,7 +189,7 @@ func (a Admin) create(words [][]byte) error {
 	f := g.Named(wanted.Name)
 	if _, err = a.inStreams(call.Write, event.Open, f); err == nil {
 		return halfDone(a.publish(&g))
-	} else if !hasCode(err, command.LoadExistsCode) {
+	} else if !hasCode(err, engine.ExistsCode) {
 		return halfDone(err)
 	}
 	_, undoing := a.drop([]byte(f.Name), event.Encode(f))

@@ -5,6 +5,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/homestead-db/homestead/internal/base/glob"
 	"github.com/homestead-db/homestead/internal/base/partition"
 	"github.com/homestead-db/homestead/internal/base/resp"
 	"github.com/homestead-db/homestead/internal/base/topology"
@@ -125,7 +126,7 @@ func (p *pump) scanPage(s *snapshot) {
 		}
 		for keys := range step.Elements() { // those that it found, and any that may have expired
 			for key := range keys.Elements() {
-				if slices.ContainsFunc(s.feed.Patterns, func(pattern []byte) bool { return command.Matches(pattern, key.Bytes) }) {
+				if slices.ContainsFunc(s.feed.Patterns, func(pattern []byte) bool { return glob.Match(pattern, key.Bytes) }) {
 					s.page.add(key.Bytes)
 				}
 			}

@@ -12,6 +12,7 @@ import (
 	"github.com/homestead-db/homestead/internal/core/clock"
 	"github.com/homestead-db/homestead/internal/data/command"
 	"github.com/homestead-db/homestead/internal/data/event"
+	"github.com/homestead-db/homestead/internal/data/sends"
 )
 
 const (
@@ -170,7 +171,7 @@ func (q *queue) callFor(parcel *event.Parcel) *call.Call {
 	} else if !q.givesWay {
 		return writeTo(first.To, event.Deliver, event.Encode(parcel))
 	}
-	*first = command.GiveUp(*first, q.cause.Error(), q.timeouts >= maxTimeouts)
+	*first = sends.GiveUp(*first, q.cause.Error(), q.timeouts >= maxTimeouts, command.AsSent)
 	return writeTo(first.To, event.Abandon, event.Encode(parcel))
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/homestead-db/homestead/internal/core/lane"
 	"github.com/homestead-db/homestead/internal/core/split"
 	"github.com/homestead-db/homestead/internal/data/command"
+	"github.com/homestead-db/homestead/internal/data/engine"
 	"github.com/homestead-db/homestead/internal/data/event"
 )
 
@@ -44,7 +45,7 @@ func erasuresByStream(feed *event.Feed, erasures []event.Erasure, date time.Dura
 		if age := date - time.Duration(e.AtMillis)*time.Millisecond; int64((age-lateEntryTime)/time.Second) > feed.RetainSeconds {
 			continue
 		}
-		n, size := int(command.FeedHash(e.Name))%feed.Streams, erasureBytes+len(e.Name)
+		n, size := int(engine.FeedHash(e.Name))%feed.Streams, erasureBytes+len(e.Name)
 		if sizes[n] += size; batches[n] == nil || sizes[n] > batchBytes {
 			batches[n], sizes[n] = append(batches[n], nil), size
 		}

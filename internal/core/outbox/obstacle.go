@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/homestead-db/homestead/internal/core/call"
-	"github.com/homestead-db/homestead/internal/data/command"
+	"github.com/homestead-db/homestead/internal/data/engine"
 )
 
 // A step is given up once it has been refused for tooLargeTime as more than a link can carry. One that only
@@ -76,7 +76,7 @@ func (o *obstacle) note(err error, took time.Duration) {
 // patienceFor returns zero for a failure that has nothing to do with the step itself.
 func patienceFor(err error) time.Duration {
 	switch cause := err.Error(); {
-	case hasCode(err, command.EarlyCode), hasCode(err, command.FullCode):
+	case hasCode(err, engine.EarlyCode), hasCode(err, engine.FullCode):
 		return 0
 	case errors.As(err, new(Refusal)), strings.Contains(cause, "too large for the link"):
 		return tooLargeTime

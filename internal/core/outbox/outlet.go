@@ -9,8 +9,8 @@ import (
 	"github.com/homestead-db/homestead/internal/base/resp"
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/core/stream"
-	"github.com/homestead-db/homestead/internal/data/command"
 	"github.com/homestead-db/homestead/internal/data/event"
+	"github.com/homestead-db/homestead/internal/data/feeds"
 )
 
 const (
@@ -93,7 +93,7 @@ func (o *outlet) add(entry *stream.Entry, e *event.Event) {
 	if n := len(o.batches); n > 0 && len(o.batches[n-1].Entries) > 0 {
 		b = o.batches[n-1]
 	}
-	before, amid, continues := o.follower.cursor, b != nil && b.endsIn(entry), command.Continues(e)
+	before, amid, continues := o.follower.cursor, b != nil && b.endsIn(entry), feeds.Continues(e)
 	if (*event.Cursor)(&before).Raise(&o.resume); !amid {
 		o.changes, o.continued = 0, false
 	}
@@ -157,7 +157,7 @@ func (b *batch) abridged() []byte {
 		return b.encoded
 	}
 	for i := range lesser.Entries {
-		lesser.Entries[i].Events = command.OmitValues(lesser.Entries[i].Events)
+		lesser.Entries[i].Events = feeds.OmitValues(lesser.Entries[i].Events)
 	}
 	return event.Encode(&lesser)
 }

@@ -7,6 +7,8 @@ import (
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/core/clock"
 	"github.com/homestead-db/homestead/internal/data/command"
+	"github.com/homestead-db/homestead/internal/data/engine"
+	"github.com/homestead-db/homestead/internal/data/sends"
 )
 
 // A receiver does not list the senders that v0.7.0 delivered from, so its erasure cannot have their shards purged.
@@ -20,12 +22,12 @@ type legacyPurge struct {
 
 func (c *courier) tickLegacyPurge(now time.Duration, date clock.Date) {
 	p := &c.legacyPurge
-	if p.done || now < p.retryAt || !c.progress.Sends || c.replica.OldestData() >= command.SendersSince {
+	if p.done || now < p.retryAt || !c.progress.Sends || c.replica.OldestData() >= sends.SendersSince {
 		return
 	}
 	p.retryAt = now + call.Timeout
 	name, program := command.FirstPurge(c.slots, (date.Latest + maxSkew).Milliseconds())
 	c.call(newCall(call.Write, name, program), func(_ resp.Value, err error) {
-		p.done = p.done || err == nil || hasCode(err, command.LoadErasedCode)
+		p.done = p.done || err == nil || hasCode(err, engine.ErasedCode)
 	})
 }

@@ -21,8 +21,8 @@ import (
 	"github.com/homestead-db/homestead/internal/core/mover"
 	"github.com/homestead-db/homestead/internal/core/split"
 	"github.com/homestead-db/homestead/internal/core/stream"
-	"github.com/homestead-db/homestead/internal/data/command"
 	"github.com/homestead-db/homestead/internal/data/event"
+	"github.com/homestead-db/homestead/internal/data/feeds"
 	"github.com/homestead-db/homestead/internal/storage/store"
 )
 
@@ -197,7 +197,7 @@ func (r *Relay) read(now time.Duration) {
 	r.env.Background(func() {
 		splits, err = split.Read(r.cluster, r.shard, split.InBank(data))
 		for id := 0; id < len(r.cluster.Regions) && err == nil; id++ {
-			catalogs[id], progress[id], err = command.ReadFeeds(data, slot, event.LanePartition(r.cluster, lane.ID(id)))
+			catalogs[id], progress[id], err = feeds.Read(data, slot, event.LanePartition(r.cluster, lane.ID(id)))
 		}
 	}, func() {
 		k.reading, k.known, k.behindSince = false, err == nil, r.env.Now()

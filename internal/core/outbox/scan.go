@@ -10,6 +10,8 @@ import (
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/data/command"
 	"github.com/homestead-db/homestead/internal/data/event"
+	"github.com/homestead-db/homestead/internal/data/restores"
+	"github.com/homestead-db/homestead/internal/data/sends"
 	"github.com/homestead-db/homestead/internal/storage/store"
 )
 
@@ -144,7 +146,7 @@ func (s *search) run(data *store.Snapshot, slots topology.SlotRange) (err error)
 			s.cursor = (i + 1) % count
 		}
 		slot := slots.First + topology.Slot(i%count)
-		err = command.Outboxes(data, topology.SlotRange{First: slot, End: slot + 1}, func(send event.Send) {
+		err = sends.Outboxes(data, topology.SlotRange{First: slot, End: slot + 1}, func(send event.Send) {
 			if s.restored = s.restored || send.Restored; !held[sendID{string(send.From), send.Number}] {
 				s.take(send)
 			}
@@ -182,7 +184,7 @@ func (c *courier) scan() {
 	c.env.Background(func() {
 		defer data.Close()
 		if lists {
-			fenced, err = command.FencedPartitions(data, slots)
+			fenced, err = restores.FencedPartitions(data, slots)
 			lists = err == nil
 		}
 		err = cmp.Or(s.run(data, slots), err)

@@ -6,6 +6,7 @@ import (
 	"github.com/homestead-db/homestead/internal/base/partition"
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/data/command"
+	"github.com/homestead-db/homestead/internal/data/engine"
 )
 
 const (
@@ -62,7 +63,7 @@ func (a *Answerer) add(m *Reads, first int) {
 	keys := a.lookups.Keys
 	for i := first; i < min(len(m.All), first+call.MaxLookups); i++ {
 		r := &m.All[i]
-		if len(r.Words) < 2 || len(r.Words[1]) > command.MaxKeyBytes {
+		if len(r.Words) < 2 || len(r.Words[1]) > engine.MaxKeyBytes {
 			return
 		}
 		spec := command.Lookup(r.Words[0])

@@ -8,7 +8,7 @@ import (
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/core/cell"
 	"github.com/homestead-db/homestead/internal/core/lane"
-	"github.com/homestead-db/homestead/internal/data/command"
+	"github.com/homestead-db/homestead/internal/data/engine"
 )
 
 // Locate asks a node for its cell's announcement, should it be the leader.
@@ -116,7 +116,7 @@ func (m *Outcome) Code(c *wire.Codec) {
 	if c.Since(7) {
 		wire.Int(c, &m.Result.Branch)
 	}
-	c.Require(m.Rest >= 0 && m.Rest <= 2*command.MaxReplyBytes)
+	c.Require(m.Rest >= 0 && m.Rest <= 2*engine.MaxReplyBytes)
 }
 
 // Fresh implements wire.Reused.

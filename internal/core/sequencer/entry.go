@@ -10,7 +10,7 @@ import (
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/core/lane"
 	"github.com/homestead-db/homestead/internal/core/mobility"
-	"github.com/homestead-db/homestead/internal/data/command"
+	"github.com/homestead-db/homestead/internal/data/layout"
 	"github.com/homestead-db/homestead/internal/storage/keycount"
 	"github.com/homestead-db/homestead/internal/storage/store"
 )
@@ -58,7 +58,7 @@ type Handoff struct {
 func (p *Payload) Code(c *wire.Codec) {
 	c.Stamp()
 	if p.codeEffects(c); c.Decoding() && !c.Since(3) {
-		p.Effects = command.UpgradeEffects(p.Effects)
+		p.Effects = layout.UpgradeEffects(p.Effects)
 	}
 	wire.Refill(c, &p.Receipts, math.MaxInt, (*call.Receipt).Code)
 	wire.Refill(c, &p.Handoffs, math.MaxInt, func(h *Handoff, c *wire.Codec) {

@@ -8,6 +8,7 @@ import (
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/data/command"
+	"github.com/homestead-db/homestead/internal/data/engine"
 	"github.com/homestead-db/homestead/internal/data/event"
 )
 
@@ -15,7 +16,7 @@ import (
 // lane itself, so once a tenure has read that, it sees every change.
 type feeds struct {
 	known   bool
-	log     *command.Log // nil without feeds
+	log     *engine.Log // nil without feeds
 	version uint64
 	fenced  bool
 	// events are those of the running call, if it is to stand.
@@ -31,7 +32,7 @@ func (s *Sequencer) learnFeeds() (known bool) {
 
 func (s *Sequencer) setFeeds(g *event.Catalog) {
 	if s.feeds.log, s.feeds.version, s.feeds.fenced = nil, g.Version, g.Fence == event.Raised; len(g.Feeds) > 0 {
-		s.feeds.log = &command.Log{Feeds: g.Feeds}
+		s.feeds.log = &engine.Log{Feeds: g.Feeds}
 	}
 }
 
@@ -50,11 +51,11 @@ func (s *Sequencer) missesFeeds(d *draft) bool {
 	return writes > 0
 }
 
-func (s *Sequencer) logFor(r *call.Request) *command.Log {
+func (s *Sequencer) logFor(r *call.Request) *engine.Log {
 	if r.Program.Mode != command.Relay {
 		return s.feeds.log
 	}
-	log := &command.Log{Lane: s.Lane, Head: s.Log.Head(), Alone: !s.entry.open}
+	log := &engine.Log{Lane: s.Lane, Head: s.Log.Head(), Alone: !s.entry.open}
 	if s.feeds.log != nil {
 		log.Feeds = s.feeds.log.Feeds
 	}
@@ -69,7 +70,7 @@ func (s *Sequencer) eventsOf(t *task) []byte {
 }
 
 // noteEvents precedes the commit of a task's program.
-func (s *Sequencer) noteEvents(t *task, report *command.Report) {
+func (s *Sequencer) noteEvents(t *task, report *engine.Report) {
 	s.feeds.events = s.eventsOf(t)
 	s.entry.Date = max(s.entry.Date, time.Duration(report.DateMillis)*time.Millisecond)
 }

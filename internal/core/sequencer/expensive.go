@@ -8,6 +8,7 @@ import (
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/core/lane"
 	"github.com/homestead-db/homestead/internal/data/command"
+	"github.com/homestead-db/homestead/internal/data/engine"
 	"github.com/homestead-db/homestead/internal/storage/store"
 )
 
@@ -29,7 +30,7 @@ type draft struct {
 	feeds   uint64 // the version of the lane's catalog
 	writes  store.Draft
 	reply   []byte
-	report  command.Report
+	report  engine.Report
 	err     error
 	removed []uint64 // see command.Runner.Removed
 	events  []byte
@@ -106,11 +107,11 @@ func (d *draft) stale(header *partition.Header) bool {
 }
 
 // runProgram puts a task's writes in the open transaction, and its reply in the result.
-func (s *Sequencer) runProgram(t *task, header *partition.Header, now time.Duration) (report command.Report) {
+func (s *Sequencer) runProgram(t *task, header *partition.Header, now time.Duration) (report engine.Report) {
 	d := t.draft
 	if d == nil {
 		env := s.programEnv(t.Request, t.hash, now)
-		env.Brevity, env.Unfenced = command.Brief, header.Fence == 0
+		env.Brevity, env.Unfenced = engine.Brief, header.Fence == 0
 		s.result.Reply, report = s.runner.Run(&t.Request.Program, &s.tx, env, s.result.Reply)
 		return report
 	}

@@ -8,7 +8,7 @@ import (
 
 	"github.com/homestead-db/homestead/internal/base/budget"
 	"github.com/homestead-db/homestead/internal/core/call"
-	"github.com/homestead-db/homestead/internal/data/command"
+	"github.com/homestead-db/homestead/internal/data/engine"
 )
 
 // expensivePush appends many elements to a list.
@@ -95,7 +95,7 @@ func TestReplyIsNotBuiltPastTheBudget(t *testing.T) {
 
 func TestLocalReadThatIsTooLongForItsHomeMayBeSentAgain(t *testing.T) {
 	r := newRig(t)
-	long := "EXISTS" + strings.Repeat(" here/k", command.MaxHomeSteps+1)
+	long := "EXISTS" + strings.Repeat(" here/k", engine.MaxHomeSteps+1)
 	r.run(r.request(call.Read, long))
 	r.work()
 	r.expect(tooLongForHome)
@@ -117,7 +117,7 @@ func TestLocalReadThatIsTooLongForItsHomeMayBeSentAgain(t *testing.T) {
 func TestLongReadBehindAWriteHasTheLimitOfALocalOne(t *testing.T) {
 	r := newRig(t)
 	r.write("SET here/k v")
-	read := r.request(call.Read, "EXISTS"+strings.Repeat(" here/k", command.MaxHomeSteps+1))
+	read := r.request(call.Read, "EXISTS"+strings.Repeat(" here/k", engine.MaxHomeSteps+1))
 	r.sequence++
 	read.Sequence, read.Queued = r.sequence, true
 	r.run(read)

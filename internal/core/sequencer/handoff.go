@@ -10,7 +10,8 @@ import (
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/core/lane"
 	"github.com/homestead-db/homestead/internal/core/mobility"
-	"github.com/homestead-db/homestead/internal/data/command"
+	"github.com/homestead-db/homestead/internal/data/engine"
+	"github.com/homestead-db/homestead/internal/data/restores"
 	"github.com/homestead-db/homestead/internal/storage/store"
 )
 
@@ -45,7 +46,7 @@ func (s *Sequencer) move(r *call.Request, header partition.Header) status {
 	case s.tx.Err() != nil:
 		return needsLoad
 	case r.Fenced && !s.feeds.fenced:
-		s.result.Reply = resp.AppendError(s.result.Reply, command.LoadLifted)
+		s.result.Reply = resp.AppendError(s.result.Reply, restores.LoadLifted)
 		return settled
 	case kept && lane.ID(r.Region) != s.Lane:
 		s.result.Reply = resp.AppendError(s.result.Reply, "PINNED the partition is pinned in another region")
@@ -74,7 +75,7 @@ func (s *Sequencer) follow(writer topology.Region, name []byte, header partition
 		}
 	}
 	switch {
-	case header.Pinned, len(name) > command.MaxKeyBytes: // which has no keys, though a DEL may name it
+	case header.Pinned, len(name) > engine.MaxKeyBytes: // which has no keys, though a DEL may name it
 	case (why != mobility.Stay && header.Chosen || first) && lane.ID(writer) != s.Lane && s.welcomes(writer, header):
 		s.handOff(name, header, writer, why)
 	case first:

@@ -18,6 +18,7 @@ import (
 	"github.com/homestead-db/homestead/internal/core/mobility"
 	"github.com/homestead-db/homestead/internal/core/split"
 	"github.com/homestead-db/homestead/internal/data/command"
+	"github.com/homestead-db/homestead/internal/data/engine"
 	"github.com/homestead-db/homestead/internal/data/event"
 	"github.com/homestead-db/homestead/internal/storage/store"
 )
@@ -93,9 +94,9 @@ func (r *rig) Clear(topology.Region, Cargo, time.Duration, bool) (flow.Verdict, 
 	return r.links, "too large"
 }
 
-func (r *rig) ProgramEnv(q *call.Request, _ time.Duration) command.Env {
+func (r *rig) ProgramEnv(q *call.Request, _ time.Duration) engine.Env {
 	r.draws++
-	return command.Env{Partition: q.Partition, Seed: r.draws, NowMillis: 1_800_000_000_000 + r.date.Milliseconds(), Undated: r.undated}
+	return engine.Env{Partition: q.Partition, Seed: r.draws, NowMillis: 1_800_000_000_000 + r.date.Milliseconds(), Undated: r.undated}
 }
 
 func (r *rig) Fetch(reads *store.ReadSet, _ bool, done func()) string {

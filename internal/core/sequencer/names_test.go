@@ -6,11 +6,11 @@ import (
 	"time"
 
 	"github.com/homestead-db/homestead/internal/core/call"
-	"github.com/homestead-db/homestead/internal/data/command"
+	"github.com/homestead-db/homestead/internal/data/engine"
 )
 
 func TestOversizedNameIsNotHandedOff(t *testing.T) {
-	for size, moves := range map[int]bool{10: true, command.MaxKeyBytes: false} {
+	for size, moves := range map[int]bool{10: true, engine.MaxKeyBytes: false} {
 		r := newRig(t)
 		c := r.s.Cluster // in which there is a region that is nearer to the writer
 		c.Regions = append(c.Regions, "near")

@@ -6,7 +6,7 @@ import (
 	"github.com/homestead-db/homestead/internal/base/partition"
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/lane"
-	"github.com/homestead-db/homestead/internal/data/command"
+	"github.com/homestead-db/homestead/internal/data/layout"
 	"github.com/homestead-db/homestead/internal/storage/store"
 )
 
@@ -18,7 +18,7 @@ func (p *Payload) DropOrphans(id lane.ID, lanes *lane.State, cluster *topology.C
 	p.Counted = false
 	// A transaction has one partition, which it names in some key, as every write changes a key's record.
 	p.Effects = store.SelectTransactions(p.Effects, func(slot topology.Slot, space store.Space, key []byte) bool {
-		name, spread := command.Owner(slot, space, key)
+		name, spread := layout.Owner(slot, space, key)
 		if spread != 0 || space == store.Headers && partition.IsFloor(name) {
 			return false
 		}

@@ -5,8 +5,8 @@ import (
 
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/call"
-	"github.com/homestead-db/homestead/internal/data/command"
 	"github.com/homestead-db/homestead/internal/data/event"
+	"github.com/homestead-db/homestead/internal/data/restores"
 )
 
 func TestAMoveCanKeepAPin(t *testing.T) {
@@ -35,7 +35,7 @@ func TestARestoresMoveRunsOnlyBehindTheFence(t *testing.T) {
 		fence event.Fence
 		reply string
 		moves int
-	}{{event.Lifted, "-" + command.LoadLifted, 0}, {event.Raised, "+OK", 1}} {
+	}{{event.Lifted, "-" + restores.LoadLifted, 0}, {event.Raised, "+OK", 1}} {
 		r.s.learnFeeds()
 		r.s.setFeeds(&event.Catalog{Fence: c.fence})
 		m := r.request(call.Move, "HS.MOVE here/k")

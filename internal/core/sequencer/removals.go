@@ -9,6 +9,7 @@ import (
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/core/lane"
 	"github.com/homestead-db/homestead/internal/data/command"
+	"github.com/homestead-db/homestead/internal/data/engine"
 )
 
 // A missing key has no version to show that it came and went. So WATCH notes the lane and the
@@ -134,7 +135,7 @@ func (s *Sequencer) noteRemovals(t *task) {
 }
 
 // programEnv returns the world for a call's program.
-func (s *Sequencer) programEnv(r *call.Request, hash uint64, now time.Duration) command.Env {
+func (s *Sequencer) programEnv(r *call.Request, hash uint64, now time.Duration) engine.Env {
 	env := s.Env.ProgramEnv(r, now)
 	env.Log, env.Topology, env.Fenced = s.logFor(r), s.Cluster, s.feeds.fenced
 	env.Outdated = slices.ContainsFunc(r.Program.Watches, func(w command.Watch) bool {
@@ -142,7 +143,7 @@ func (s *Sequencer) programEnv(r *call.Request, hash uint64, now time.Duration) 
 			return false
 		}
 		id, position := w.Since%(1<<placeBits)-uint64(s.Cluster.SplitOf(s.Shard))<<laneBits, lane.Position(w.Since>>placeBits)
-		quiet := s.quietSince(hash, keyRemoved, command.KeyHash(w.Key))
+		quiet := s.quietSince(hash, keyRemoved, engine.KeyHash(w.Key))
 		return id >= uint64(len(quiet)) || quiet[id] == 0 || position < quiet[id]
 	})
 	return env

@@ -13,6 +13,7 @@ import (
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/core/lane"
 	"github.com/homestead-db/homestead/internal/data/command"
+	"github.com/homestead-db/homestead/internal/data/engine"
 )
 
 const watchedKey = "{here/u}k"
@@ -108,7 +109,7 @@ func TestWatchOfAMissingKeyFailsIfItsHomeCannotTell(t *testing.T) {
 		},
 		"other removals": func(r *rig) {
 			for i := range 2 * ageRemovals {
-				r.s.removals.note(keyRemoved, command.KeyHash(fmt.Append(nil, i)), r.applied)
+				r.s.removals.note(keyRemoved, engine.KeyHash(fmt.Append(nil, i)), r.applied)
 			}
 		},
 	} {

@@ -20,6 +20,7 @@ import (
 	"github.com/homestead-db/homestead/internal/core/mobility"
 	"github.com/homestead-db/homestead/internal/core/split"
 	"github.com/homestead-db/homestead/internal/data/command"
+	"github.com/homestead-db/homestead/internal/data/engine"
 	"github.com/homestead-db/homestead/internal/data/event"
 	"github.com/homestead-db/homestead/internal/storage/store"
 )
@@ -81,7 +82,7 @@ type Env interface {
 	// TurnEnd is when to leave work for a later call of Advance.
 	TurnEnd() time.Duration
 	// ProgramEnv returns the world for a call that runs now.
-	ProgramEnv(r *call.Request, now time.Duration) command.Env
+	ProgramEnv(r *call.Request, now time.Duration) engine.Env
 	// Fetch loads a transaction's misses and then calls done, unless it returns a cause
 	// for refusing a call that is not of a bulk load.
 	Fetch(reads *store.ReadSet, bulk bool, done func()) (cause string)

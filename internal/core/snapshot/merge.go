@@ -8,7 +8,7 @@ import (
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/lane"
 	"github.com/homestead-db/homestead/internal/core/split"
-	"github.com/homestead-db/homestead/internal/data/command"
+	"github.com/homestead-db/homestead/internal/data/layout"
 	"github.com/homestead-db/homestead/internal/storage/once"
 	"github.com/homestead-db/homestead/internal/storage/store"
 )
@@ -57,7 +57,7 @@ func (p *Part) includes(slot topology.Slot, space store.Space, key []byte) bool 
 	if space == store.Outcomes && !once.IsMarker(key) {
 		return true // of both copies, as only an erasure's marker ever changes
 	}
-	name, id := command.Owner(slot, space, key)
+	name, id := layout.Owner(slot, space, key)
 	if id != 0 {
 		included, owned := p.spreadIn(slot)[id]
 		if !owned { // a split may have yet to copy its key, or have deleted that first
@@ -108,7 +108,7 @@ func (p *Part) spreadIn(slot topology.Slot) map[uint64]bool {
 		return p.spread
 	}
 	owners := map[uint64]store.Write{}
-	p.err = errors.Join(p.err, command.WalkSpread(p.Snapshot, slot, func(space store.Space, key []byte, id uint64) {
+	p.err = errors.Join(p.err, layout.WalkSpread(p.Snapshot, slot, func(space store.Space, key []byte, id uint64) {
 		owners[id] = store.Write{Space: space, Key: key}
 	}))
 	p.slot, p.spread = slot, make(map[uint64]bool, len(owners))

@@ -14,6 +14,7 @@ import (
 	"github.com/homestead-db/homestead/internal/core/lane"
 	"github.com/homestead-db/homestead/internal/core/split"
 	"github.com/homestead-db/homestead/internal/data/command"
+	"github.com/homestead-db/homestead/internal/data/engine"
 	"github.com/homestead-db/homestead/internal/storage/store"
 )
 
@@ -69,7 +70,7 @@ func drawHistory(random *rand.Rand) (h history) {
 		} else {
 			text := strings.NewReplacer("K:", "{"+string(name)+"}", " N", fmt.Sprint(" ", n)).Replace(writes[random.IntN(len(writes))])
 			program := command.Program{Mode: command.Atomic, Commands: [][][]byte{words(text)}, Once: fmt.Append(nil, n)}
-			new(command.Runner).Run(&program, tx, command.Env{Partition: name, Seed: random.Uint64(), NowMillis: 1 << 40}, nil)
+			new(command.Runner).Run(&program, tx, engine.Env{Partition: name, Seed: random.Uint64(), NowMillis: 1 << 40}, nil)
 		}
 		e.effects = pending.Commit(tx, uint64(n+1), nil)
 		must(0, tx.End())
@@ -125,7 +126,7 @@ func TestAMergeKeepsMembersThatARestoreHasYetToGiveAKey(t *testing.T) {
 	pending := newShard().NewPending()
 	pending.Begin(tx, partition.Slot(name))
 	program := command.Program{Commands: [][][]byte{append(words("HS.LOAD u1 1 0 put"), member, []byte("9999999999999"))}}
-	if reply, _ := new(command.Runner).Run(&program, tx, command.Env{Partition: name, NowMillis: 1 << 40, Fenced: true}, nil); reply[0] != '+' {
+	if reply, _ := new(command.Runner).Run(&program, tx, engine.Env{Partition: name, NowMillis: 1 << 40, Fenced: true}, nil); reply[0] != '+' {
 		t.Fatalf("the load gives %q", reply)
 	}
 	var h history

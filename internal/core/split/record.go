@@ -12,8 +12,8 @@ import (
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/core/lane"
-	"github.com/homestead-db/homestead/internal/data/command"
 	"github.com/homestead-db/homestead/internal/data/event"
+	"github.com/homestead-db/homestead/internal/data/layout"
 )
 
 // Since is the format that brought splits.
@@ -170,7 +170,7 @@ type Records [topology.MaxRegions]Record
 func Read(cluster *topology.Cluster, shard topology.Shard, get func(topology.Slot, []byte) ([]byte, error)) (all Records, err error) {
 	for id := 0; id < len(cluster.Regions) && err == nil; id++ {
 		var stored []byte
-		if stored, err = get(cluster.SlotsOf(shard).First, command.SplitKey(event.LanePartition(cluster, lane.ID(id)))); err == nil && stored != nil {
+		if stored, err = get(cluster.SlotsOf(shard).First, layout.SplitKey(event.LanePartition(cluster, lane.ID(id)))); err == nil && stored != nil {
 			err = event.Decode(stored, &all[id])
 		}
 	}

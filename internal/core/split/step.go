@@ -13,6 +13,7 @@ import (
 	"github.com/homestead-db/homestead/internal/core/lane"
 	"github.com/homestead-db/homestead/internal/data/command"
 	"github.com/homestead-db/homestead/internal/data/event"
+	"github.com/homestead-db/homestead/internal/data/layout"
 	"github.com/homestead-db/homestead/internal/storage/store"
 )
 
@@ -102,7 +103,7 @@ var errMalformed = errors.New("the step of a split is malformed")
 func (l Lane) Run(tx *store.Tx, r *call.Request) (result Result, err error) {
 	var s Step
 	var record Record
-	key, words := command.SplitKey(r.Partition), r.Program.Commands
+	key, words := layout.SplitKey(r.Partition), r.Program.Commands
 	if len(words) != 1 || len(words[0]) != 1 || event.Decode(words[0][0], &s) != nil || s.Op != Look && r.Kind != call.Write || !l.mayWrite(&s) {
 		return result, errMalformed
 	} else if stored, found := tx.Get(store.Members, key); found && event.Decode(stored, &record) != nil {

@@ -6,6 +6,8 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+
+	"github.com/homestead-db/homestead/internal/data/engine"
 )
 
 // A write's time includes committing and applying its effects, and logged-B is
@@ -82,7 +84,7 @@ func BenchmarkManyNames(b *testing.B) {
 			for i := range programs {
 				text := start
 				for j := range 20 {
-					text += fmt.Sprint(" m", mix(uint64(20*i+j))%members)
+					text += fmt.Sprint(" m", engine.Mix(uint64(20*i+j))%members)
 				}
 				programs[i] = program(Single, text)
 			}
@@ -122,7 +124,7 @@ func (h *home) measureText(b *testing.B, text string, members int) {
 	b.Run(text, func(b *testing.B) {
 		var programs []*Program
 		for i := range min(members, 20_000) {
-			number := strconv.FormatUint(mix(uint64(i))%uint64(members), 10)
+			number := strconv.FormatUint(engine.Mix(uint64(i))%uint64(members), 10)
 			filled := strings.ReplaceAll(strings.ReplaceAll(text, "#", number), "@", largeValue)
 			for line := range strings.SplitSeq(filled, ";") {
 				programs = append(programs, program(Single, line))

@@ -4,20 +4,23 @@ import (
 	"errors"
 	"math"
 	"time"
+
+	"github.com/homestead-db/homestead/internal/data/engine"
+	"github.com/homestead-db/homestead/internal/data/layout"
 )
 
 // A command that can block never does so here: it replies null, as it would inside MULTI.
 // The server waits, and runs it again.
 
 const (
-	errNegativeTimeout replyError = "ERR timeout is negative"
-	errTimeoutRange    replyError = "ERR timeout is out of range"
+	errNegativeTimeout engine.Error = "ERR timeout is negative"
+	errTimeoutRange    engine.Error = "ERR timeout is out of range"
 )
 
 func parseMillisTimeout(word []byte) (time.Duration, error) {
-	millis, ok := parseInt(word)
+	millis, ok := engine.ParseInt(word)
 	if !ok {
-		return 0, replyError("ERR timeout is not an integer or out of range")
+		return 0, engine.Error("ERR timeout is not an integer or out of range")
 	}
 	return timeoutOf(float64(millis))
 }
@@ -25,7 +28,7 @@ func parseMillisTimeout(word []byte) (time.Duration, error) {
 func parseTimeout(word []byte) (time.Duration, error) {
 	seconds, ok := parseBound(word)
 	if !ok {
-		return 0, replyError("ERR timeout is not a float or out of range")
+		return 0, engine.Error("ERR timeout is not a float or out of range")
 	}
 	return timeoutOf(math.Ceil(seconds * 1000))
 }
@@ -43,27 +46,27 @@ func timeoutOf(millis float64) (time.Duration, error) {
 }
 
 // blockingPop is BLPOP, BRPOP, BZPOPMIN and BZPOPMAX.
-func blockingPop(k kind, end direction) handler {
+func blockingPop(k layout.Kind, end layout.Direction) handler {
 	return func(r *Runner, args [][]byte) error {
 		if _, err := parseTimeout(args[len(args)-1]); err != nil {
 			return err
 		}
 		for _, key := range args[1 : len(args)-1] {
-			o, err := r.openAs(key, k)
+			o, err := r.OpenAs(key, k)
 			if err != nil {
 				return err
 			}
-			if o.exists {
+			if o.Exists {
 				words, add := 2, r.addName
-				if k == zsetKind {
+				if k == layout.ZsetKind {
 					words, add = 3, r.addScoredName
 				}
 				r.array(words)
 				r.addBulk(key)
-				o.take(1, end, add)
+				o.Take(1, end, add)
 				return nil
 			}
-			r.closeObjects()
+			r.CloseObjects()
 		}
 		return r.nullArray()
 	}
@@ -89,7 +92,7 @@ func blockingMultiPop(pop handler) handler {
 	return func(r *Runner, args [][]byte) error {
 		_, badTimeout := parseTimeout(args[1])
 		err := pop(r, args[1:])
-		if badTimeout != nil && (err == nil || errors.Is(err, errWrongType)) { // Valkey's order
+		if badTimeout != nil && (err == nil || errors.Is(err, engine.ErrWrongType)) { // Valkey's order
 			return badTimeout
 		}
 		return err

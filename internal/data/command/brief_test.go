@@ -3,12 +3,14 @@ package command
 import (
 	"strings"
 	"testing"
+
+	"github.com/homestead-db/homestead/internal/data/engine"
 )
 
 // expensive reports whether a program gives up in a brief run, whose writes it discards.
 func (h *home) expensive(p *Program) bool {
 	env := h.env
-	env.Brevity = Brief
+	env.Brevity = engine.Brief
 	h.pending.Begin(&h.tx, h.slot)
 	_, report := h.runner.Run(p, &h.tx, env, nil)
 	if err := h.tx.End(); err != nil {
@@ -22,9 +24,9 @@ func TestBriefRunGivesUpOnAllThatIsExpensive(t *testing.T) {
 	for command, key := range map[string]string{"sadd": "s", "hset": "h", "zadd": "z", "rpush": "l"} {
 		h.fill(command, key, 20_000)
 	}
-	h.do("set big " + strings.Repeat("v", briefBytes))
-	h.do("set half " + strings.Repeat("v", briefBytes/2))
-	h.do("hset wide f " + strings.Repeat("v", briefBytes))
+	h.do("set big " + strings.Repeat("v", engine.BriefBytes))
+	h.do("set half " + strings.Repeat("v", engine.BriefBytes/2))
+	h.do("hset wide f " + strings.Repeat("v", engine.BriefBytes))
 	h.write(withID("recalled", "get big"))
 
 	for _, text := range []string{
@@ -60,8 +62,8 @@ func TestALateRunGivesUp(t *testing.T) {
 			env.Late = func() bool { return late }
 			h.pending.Begin(&h.tx, h.slot)
 			_, report := h.runner.Run(program(Multi, text), &h.tx, env, nil)
-			if err := h.tx.End(); err != nil || report.Expensive != late || late && MaxHomeSteps-h.runner.stepsLeft > 4*stepsPerReading {
-				t.Errorf("%s, late %v: %+v with %d steps left, %v", text, late, report, h.runner.stepsLeft, err)
+			if err := h.tx.End(); err != nil || report.Expensive != late || late && engine.MaxHomeSteps-h.runner.StepsLeft > 4*engine.StepsPerReading {
+				t.Errorf("%s, late %v: %+v with %d steps left, %v", text, late, report, h.runner.StepsLeft, err)
 			}
 		}
 	}

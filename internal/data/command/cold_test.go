@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"github.com/homestead-db/homestead/internal/data/engine"
 	"github.com/homestead-db/homestead/internal/storage/store"
 )
 
@@ -71,7 +72,7 @@ func TestProgramsSurviveDataThatIsPartlyInMemory(t *testing.T) {
 
 func TestShortScansStayInMemory(t *testing.T) {
 	h := newHomeIn(t, store.NewMemoryWithCache(64<<20))
-	h.fill("sadd", "few", fewMembers)
+	h.fill("sadd", "few", engine.FewMembers)
 	h.fill("hset", "many", 50_000)
 	h.fill("sadd", "shrunk", 30_000)
 	if err := h.shard.Freeze(nil).Write(); err != nil {
@@ -103,7 +104,7 @@ func TestShortScansStayInMemory(t *testing.T) {
 }
 
 func TestPicksFromALargeSetInMemoryNeedNoLoadAfterACheckpoint(t *testing.T) {
-	const members, pops = 5 * fewMembers, 500
+	const members, pops = 5 * engine.FewMembers, 500
 	h := newHomeIn(t, store.NewMemoryWithCache(64<<20))
 	h.fill("sadd", "s", members)
 	h.fill("sadd", "neighbour", members)

@@ -10,6 +10,8 @@ import (
 	"testing"
 
 	"github.com/homestead-db/homestead/internal/base/resp"
+	"github.com/homestead-db/homestead/internal/data/engine"
+	"github.com/homestead-db/homestead/internal/data/layout"
 	"github.com/homestead-db/homestead/internal/storage/store"
 )
 
@@ -37,7 +39,7 @@ func TestListAgreesWithASlice(t *testing.T) {
 	h, random := newHome(t), rand.New(rand.NewPCG(1, 2))
 	var model []string
 	for step := range 4000 {
-		element := strconv.Itoa(step) + strings.Repeat("x", []int{0, 30, 200, 2 * leafBytes}[random.IntN(4)])
+		element := strconv.Itoa(step) + strings.Repeat("x", []int{0, 30, 200, 2 * engine.LeafBytes}[random.IntN(4)])
 		at := random.IntN(len(model) + 1)
 		switch choice := random.IntN(100); {
 		case at == len(model) || choice < 20:
@@ -79,23 +81,23 @@ func TestListAgreesWithASlice(t *testing.T) {
 
 func TestSortedSetAgreesWithASlice(t *testing.T) {
 	h, random := newHome(t), rand.New(rand.NewPCG(3, 4))
-	var model []entry
+	var model []layout.Entry
 	for range 20_000 {
 		score, name := random.IntN(500), strconv.Itoa(random.IntN(5000))
-		member := entry{[]byte(name), appendScore(nil, float64(score))}
-		model = slices.DeleteFunc(model, func(e entry) bool { return string(e.name) == name })
+		member := layout.Entry{Name: []byte(name), Value: layout.AppendScore(nil, float64(score))}
+		model = slices.DeleteFunc(model, func(e layout.Entry) bool { return string(e.Name) == name })
 		if random.IntN(4) == 0 {
 			h.do("zrem z " + name)
 			continue
 		}
 		h.do(fmt.Sprint("zadd z ", score, " ", name))
-		rank, _ := slices.BinarySearchFunc(model, member, compareScored)
+		rank, _ := slices.BinarySearchFunc(model, member, engine.CompareScored)
 		model = slices.Insert(model, rank, member)
 		h.check("zrank z "+name, fmt.Sprint(":", rank))
 	}
 	for rank, name := range texts(h.do("zrange z 0 -1")) {
-		if name != string(model[rank].name) {
-			t.Fatalf("rank %d is %s, want %s", rank, name, model[rank].name)
+		if name != string(model[rank].Name) {
+			t.Fatalf("rank %d is %s, want %s", rank, name, model[rank].Name)
 		}
 	}
 	h.check("zremrangebyrank z 1 -1", fmt.Sprint(":", len(model)-1))
@@ -116,7 +118,7 @@ func TestWorkDoesNotGrowWithTheCollection(t *testing.T) {
 		"rename z y", "expire y 100", "del y h s r",
 	} {
 		reply := h.do(text)
-		if steps := MaxHomeSteps - h.runner.stepsLeft; steps > 32 || len(h.effects) > 3000 || reply.IsError() {
+		if steps := engine.MaxHomeSteps - h.runner.StepsLeft; steps > 32 || len(h.effects) > 3000 || reply.IsError() {
 			t.Errorf("%s: %d steps, %d bytes written, reply %v", text, steps, len(h.effects), reply)
 		}
 	}
@@ -133,7 +135,7 @@ func TestAQueueRarelyTouchesItsTree(t *testing.T) {
 	for i := range 2 * n {
 		element := fmt.Sprint("m", i%n)
 		h.expect(program(Atomic, "lpop l; rpush l "+element), fmt.Sprintf("*2 $%d %s :%d", len(element), element, n))
-		steps += MaxHomeSteps - h.runner.stepsLeft
+		steps += engine.MaxHomeSteps - h.runner.StepsLeft
 	}
 	if average := float64(steps) / (2 * n); average > 7 { // each command reads, edits and writes the record
 		t.Errorf("a pop and a push take %.1f steps", average)
@@ -142,10 +144,10 @@ func TestAQueueRarelyTouchesItsTree(t *testing.T) {
 
 func TestAHugeElementIsLoggedOnce(t *testing.T) {
 	h := newHome(t)
-	element := strings.Repeat("v", MaxValueBytes)
+	element := strings.Repeat("v", layout.MaxValueBytes)
 	for i, name := range []string{"rpush", "rpush", "lpush"} {
 		h.check(name+" l "+element, fmt.Sprint(":", i+1))
-		if len(h.effects) > MaxValueBytes+leafBytes {
+		if len(h.effects) > layout.MaxValueBytes+engine.LeafBytes {
 			t.Errorf("push %d wrote %d bytes", i, len(h.effects))
 		}
 	}
@@ -169,11 +171,11 @@ func TestDrawsReachEveryMemberAboutEqually(t *testing.T) {
 func TestMembersThatShareABucket(t *testing.T) {
 	h := newHome(t)
 	h.fill("hset", "h", 200)
-	o := object{record: h.recordOf("h")}
+	o := engine.Object{Record: h.recordOf("h")}
 	var a, b string
 	for i, seen := 0, map[uint32]string{}; a == ""; i++ {
 		b = strconv.Itoa(i)
-		hash := o.hash([]byte(b))
+		hash := o.Hash([]byte(b))
 		a, seen[hash] = seen[hash], b
 	}
 	h.check("hset h "+a+" 1 "+b+" 2 "+a+" 3", ":2")
@@ -201,7 +203,7 @@ func TestPagesThatEndAsTheyBeganAreNotLogged(t *testing.T) {
 	h.fill("rpush", "l", 50_000)
 	for _, text := range []string{"zincrby z 0.5 m25001", "lset l 25001 v"} {
 		h.do(text)
-		pages := bytes.Count(h.effects, append(appendID(nil, h.recordOf(strings.Fields(text)[1]).id), pageTag))
+		pages := bytes.Count(h.effects, append(layout.AppendID(nil, h.recordOf(strings.Fields(text)[1]).ID), layout.PageTag))
 		if pages != 1 {
 			t.Errorf("%s logged %d pages, not just its leaf", text, pages)
 		}
@@ -213,7 +215,7 @@ func TestAStoredResultIsWrittenWithoutReadingIt(t *testing.T) {
 	h := newHome(t)
 	h.fill("zadd", "z", n)
 	h.check("zrangestore c z 0 -1 rev", fmt.Sprint(":", n))
-	if steps := MaxHomeSteps - h.runner.stepsLeft; steps > n+n/3 {
+	if steps := engine.MaxHomeSteps - h.runner.StepsLeft; steps > n+n/3 {
 		t.Errorf("storing %d members took %d steps", n, steps)
 	}
 	h.expect(program(Atomic, "zrank c m4000; zscore c m17; zrange c -1 -1"), "*3 :4000 $2 17 *1 $5 m4999")
@@ -221,9 +223,9 @@ func TestAStoredResultIsWrittenWithoutReadingIt(t *testing.T) {
 
 func TestLongNamesCountAsMoreWork(t *testing.T) {
 	h := newHome(t)
-	h.do("sadd s " + strings.Repeat("m", MaxValueBytes))
+	h.do("sadd s " + strings.Repeat("m", layout.MaxValueBytes))
 	for _, name := range []string{"sunionstore", "sinterstore"} {
-		h.check(name+" c"+strings.Repeat(" s", 500), "-"+string(errTooManySteps))
+		h.check(name+" c"+strings.Repeat(" s", 500), "-"+string(engine.ErrTooManySteps))
 	}
 }
 

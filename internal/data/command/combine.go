@@ -4,6 +4,9 @@ import (
 	"cmp"
 	"math"
 	"slices"
+
+	"github.com/homestead-db/homestead/internal/data/engine"
+	"github.com/homestead-db/homestead/internal/data/layout"
 )
 
 // This file has unions, intersections and differences of sets and sorted sets.
@@ -18,15 +21,15 @@ const (
 
 // An operand is a set or sorted set, and the weight of its scores.
 type operand struct {
-	*object
+	*engine.Object
 	weight float64
 	// values, unless nil, holds every member's value by name.
 	values map[string][]byte
 }
 
 func (o operand) find(name []byte) (value []byte, ok bool) {
-	if o.values == nil || !o.r.step() {
-		return o.lookup(name)
+	if o.values == nil || !o.Tx.Step() {
+		return o.Lookup(name)
 	}
 	value, ok = o.values[string(name)]
 	return value, ok
@@ -35,11 +38,11 @@ func (o operand) find(name []byte) (value []byte, ok bool) {
 // memorize reads the whole operand, if it fits, and returns the room that is left.
 func (o *operand) memorize(roomBytes int) int {
 	values := map[string][]byte{}
-	for e := range o.all {
-		if roomBytes -= entryBytes + len(e.name); roomBytes < 0 {
+	for e := range o.All {
+		if roomBytes -= layout.EntryBytes + len(e.Name); roomBytes < 0 {
 			return 0
 		}
-		values[string(e.name)] = e.value
+		values[string(e.Name)] = e.Value
 	}
 	o.values = values
 	return roomBytes
@@ -47,10 +50,10 @@ func (o *operand) memorize(roomBytes int) int {
 
 // score weighs a member's value. A set's members score one.
 func (o operand) score(value []byte) float64 {
-	if o.kind != zsetKind {
+	if o.Kind != layout.ZsetKind {
 		return o.weight
 	}
-	return o.weight * entry{value: value}.score()
+	return o.weight * layout.Entry{Value: value}.Score()
 }
 
 // A combination is an operation with everything it needs.
@@ -85,25 +88,25 @@ func orZeroScore(f float64) float64 {
 
 func (c *combination) open(r *Runner, keys [][]byte) error {
 	if len(keys) > maxOperands {
-		r.refuse(errTooManyKeys)
+		r.Refuse(errTooManyKeys)
 		return errTooManyKeys
 	}
 	for _, key := range keys {
-		o := r.open(key)
-		if o.exists && o.kind != setKind && (o.kind != zsetKind || c.aggregate == nil) {
-			return errWrongType
+		o := r.Open(key)
+		if o.Exists && o.Kind != layout.SetKind && (o.Kind != layout.ZsetKind || c.aggregate == nil) {
+			return engine.ErrWrongType
 		}
-		c.operands = append(c.operands, operand{object: o, weight: 1})
+		c.operands = append(c.operands, operand{Object: o, weight: 1})
 	}
 	return nil
 }
 
 // compute returns the members of the result, sorted if they have scores.
-func (c *combination) compute(r *Runner) []entry {
+func (c *combination) compute(r *Runner) []layout.Entry {
 	if c.operation != difference {
-		slices.SortStableFunc(c.operands, func(a, b operand) int { return cmp.Compare(a.count, b.count) })
+		slices.SortStableFunc(c.operands, func(a, b operand) int { return cmp.Compare(a.Count, b.Count) })
 	}
-	var members []entry
+	var members []layout.Entry
 	var scores []float64
 	if c.operation == union {
 		members, scores = c.unite(r)
@@ -114,54 +117,54 @@ func (c *combination) compute(r *Runner) []entry {
 		var values []byte
 		for i, score := range scores {
 			start := len(values)
-			values = appendScore(values, score)
-			members[i].value = values[start:]
+			values = layout.AppendScore(values, score)
+			members[i].Value = values[start:]
 		}
-		slices.SortFunc(members, compareScored)
+		slices.SortFunc(members, engine.CompareScored)
 	}
 	return members
 }
 
-func (c *combination) unite(r *Runner) (members []entry, scores []float64) {
-	var g gathering
+func (c *combination) unite(r *Runner) (members []layout.Entry, scores []float64) {
+	var g engine.Gathering
 	position := map[string]int{}
 	for _, o := range c.operands {
-		for e := range o.all {
-			score := orZeroScore(o.score(e.value))
-			if i, ok := position[string(e.name)]; !ok {
-				position[string(e.name)] = len(scores)
+		for e := range o.All {
+			score := orZeroScore(o.score(e.Value))
+			if i, ok := position[string(e.Name)]; !ok {
+				position[string(e.Name)] = len(scores)
 				scores = append(scores, score)
-				g.add(r, entry{name: e.name})
+				g.Add(&r.Tx, layout.Entry{Name: e.Name})
 			} else if c.aggregate != nil {
 				scores[i] = c.aggregate(scores[i], score)
 			}
-			if !r.step() {
+			if !r.Step() {
 				return nil, nil
 			}
 		}
 	}
-	return g.entries, scores
+	return g.Entries, scores
 }
 
 // filter keeps the first operand's members that all the others have, or for a
 // difference, that none has.
-func (c *combination) filter(r *Runner) (members []entry, scores []float64) {
-	var g gathering
+func (c *combination) filter(r *Runner) (members []layout.Entry, scores []float64) {
+	var g engine.Gathering
 	first := c.operands[0]
-	if first.kind == setKind && first.spread() && c.limit == 0 {
+	if first.Kind == layout.SetKind && first.Spread() && c.limit == 0 {
 		// During a scan, the store finds members by name far more slowly than it lists them.
 		for i, roomBytes := 1, 16<<20; i < len(c.operands) && roomBytes > 0; i++ {
-			if o := &c.operands[i]; o.spread() && o.count <= 4*first.count && o.count < r.stepsLeft/4 {
+			if o := &c.operands[i]; o.Spread() && o.Count <= 4*first.Count && o.Count < r.StepsLeft/4 {
 				roomBytes = o.memorize(roomBytes)
 			}
 		}
 	}
 candidates:
-	for e := range first.all {
-		score := orZeroScore(first.score(e.value))
+	for e := range first.All {
+		score := orZeroScore(first.score(e.Value))
 		for _, o := range c.operands[1:] {
-			value, found := o.find(e.name)
-			if r.refusal != nil {
+			value, found := o.find(e.Name)
+			if r.Refusal != nil {
 				return nil, nil
 			}
 			if found == (c.operation == difference) {
@@ -172,11 +175,11 @@ candidates:
 			}
 		}
 		scores = append(scores, score)
-		if !g.add(r, entry{name: e.name}) || len(scores) == c.limit {
+		if !g.Add(&r.Tx, layout.Entry{Name: e.Name}) || len(scores) == c.limit {
 			break
 		}
 	}
-	return g.entries, scores
+	return g.Entries, scores
 }
 
 func combineSets(op operation) handler {
@@ -188,7 +191,7 @@ func combineSets(op operation) handler {
 		members := c.compute(r)
 		r.setOf(len(members))
 		for _, e := range members {
-			r.addBulk(e.name)
+			r.addBulk(e.Name)
 		}
 		return nil
 	}
@@ -200,7 +203,7 @@ func storeSets(op operation) handler {
 		if err := c.open(r, args[2:]); err != nil {
 			return err
 		}
-		return r.replace(args[1], setKind, c.compute(r))
+		return r.replace(args[1], layout.SetKind, c.compute(r))
 	}
 }
 
@@ -210,7 +213,7 @@ func sintercard(r *Runner, args [][]byte) error {
 		return err
 	}
 	if keyCount > len(args)-2 {
-		return replyError("ERR Number of keys can't be greater than number of args")
+		return engine.Error("ERR Number of keys can't be greater than number of args")
 	}
 	c := combination{operation: intersection}
 	if err := c.parseLimit(args[2+keyCount:]); err != nil {
@@ -224,10 +227,10 @@ func sintercard(r *Runner, args [][]byte) error {
 
 func (c *combination) parseLimit(options [][]byte) (err error) {
 	for ; len(options) > 0 && err == nil; options = options[2:] {
-		if len(options) < 2 || !is(options[0], "limit") {
+		if len(options) < 2 || !engine.Is(options[0], "limit") {
 			return errSyntax
 		}
-		c.limit, err = parseAtLeast(options[1], 0, replyError("ERR LIMIT can't be negative"))
+		c.limit, err = parseAtLeast(options[1], 0, engine.Error("ERR LIMIT can't be negative"))
 	}
 	return err
 }
@@ -235,12 +238,12 @@ func (c *combination) parseLimit(options [][]byte) (err error) {
 // openCounted opens the keys that args[0] counts, as operands with scores, and
 // returns the words after them.
 func (c *combination) openCounted(r *Runner, args [][]byte) (options [][]byte, err error) {
-	keyCount, ok := parseInt(args[0])
+	keyCount, ok := engine.ParseInt(args[0])
 	switch {
 	case !ok:
 		return nil, errNotInteger
 	case keyCount < 1:
-		return nil, replyError("ERR at least 1 input key is needed for '" + r.command.Name + "' command")
+		return nil, engine.Error("ERR at least 1 input key is needed for '" + r.command.Name + "' command")
 	case keyCount >= int64(len(args)):
 		return nil, errSyntax
 	}
@@ -254,11 +257,11 @@ func (c *combination) parseSorted(r *Runner, args [][]byte, stores bool) (withSc
 	for len(options) > 0 && err == nil {
 		word, weighs := options[0], c.operation != difference
 		switch options = options[1:]; {
-		case weighs && is(word, "weights") && len(options) >= len(c.operands):
+		case weighs && engine.Is(word, "weights") && len(options) >= len(c.operands):
 			err, options = c.parseWeights(options), options[len(c.operands):]
-		case weighs && is(word, "aggregate") && len(options) >= 1:
+		case weighs && engine.Is(word, "aggregate") && len(options) >= 1:
 			err, options = c.parseAggregate(options[0]), options[1:]
-		case !stores && is(word, "withscores"):
+		case !stores && engine.Is(word, "withscores"):
 			withScores = true
 		default:
 			err = errSyntax
@@ -271,7 +274,7 @@ func (c *combination) parseWeights(words [][]byte) error {
 	for i := range c.operands {
 		weight, ok := parseDouble(words[i])
 		if !ok {
-			return replyError("ERR weight value is not a float")
+			return engine.Error("ERR weight value is not a float")
 		}
 		c.operands[i].weight = weight
 	}
@@ -280,11 +283,11 @@ func (c *combination) parseWeights(words [][]byte) error {
 
 func (c *combination) parseAggregate(word []byte) error {
 	switch {
-	case is(word, "sum"):
+	case engine.Is(word, "sum"):
 		c.aggregate = sumScores
-	case is(word, "min"):
+	case engine.Is(word, "min"):
 		c.aggregate = lowerScore
-	case is(word, "max"):
+	case engine.Is(word, "max"):
 		c.aggregate = higherScore
 	default:
 		return errSyntax
@@ -302,7 +305,7 @@ func combineSorted(op operation) handler {
 		members := c.compute(r)
 		r.members(len(members), withScores)
 		for _, e := range members {
-			r.addMember(zsetKind, e, withScores)
+			r.addMember(layout.ZsetKind, e, withScores)
 		}
 		return nil
 	}
@@ -314,7 +317,7 @@ func storeSorted(op operation) handler {
 		if _, err := c.parseSorted(r, args[2:], true); err != nil {
 			return err
 		}
-		return r.replace(args[1], zsetKind, c.compute(r))
+		return r.replace(args[1], layout.ZsetKind, c.compute(r))
 	}
 }
 
@@ -330,3 +333,7 @@ func zintercard(r *Runner, args [][]byte) error {
 	c.aggregate = nil
 	return r.count(len(c.compute(r)))
 }
+
+// maxOperands bounds the keys of a union, intersection or difference, which are
+// all open at once.
+const maxOperands = 65_536

@@ -6,6 +6,9 @@ import (
 
 	"github.com/homestead-db/homestead/internal/base/partition"
 	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/data/engine"
+	"github.com/homestead-db/homestead/internal/data/layout"
+	"github.com/homestead-db/homestead/internal/data/restores"
 	"github.com/homestead-db/homestead/internal/storage/keycount"
 	"github.com/homestead-db/homestead/internal/storage/store"
 )
@@ -41,11 +44,11 @@ func (q CountRequest) Command() [][]byte {
 
 // CountRequest reports whether a survey is one of those.
 func (p *Program) CountRequest() (q CountRequest, ok bool) {
-	if len(p.Commands) != 1 || len(p.Commands[0]) != 3 || !is(p.Commands[0][0], countName) && !is(p.Commands[0][0], leftoversName) {
+	if len(p.Commands) != 1 || len(p.Commands[0]) != 3 || !engine.Is(p.Commands[0][0], countName) && !engine.Is(p.Commands[0][0], leftoversName) {
 		return q, false
 	}
-	waited, ok := parseInt(p.Commands[0][2])
-	return CountRequest{time.Duration(waited), is(p.Commands[0][1], countFew), is(p.Commands[0][0], leftoversName)}, ok
+	waited, ok := engine.ParseInt(p.Commands[0][2])
+	return CountRequest{time.Duration(waited), engine.Is(p.Commands[0][1], countFew), engine.Is(p.Commands[0][0], leftoversName)}, ok
 }
 
 // Count answers the request from a snapshot, of which the slots before end are served.
@@ -53,7 +56,7 @@ func (q CountRequest) Count(sn *store.Snapshot, end topology.Slot) (c keycount.C
 	if !q.Leftovers {
 		return CountKeys(sn, end, q.InPassing)
 	}
-	left, err := HasLeftovers(sn)
+	left, err := restores.HasLeftovers(sn)
 	if left {
 		c.Keys = 1
 	}
@@ -76,9 +79,9 @@ func CountKeys(sn *store.Snapshot, end topology.Slot, inPassing bool) (c keycoun
 			})
 		}
 	}
-	count(&c.Keys, store.Records, nil, nil, hashBytes)
-	count(&c.Keys, store.History, nil, nil, hashBytes)
-	count(&c.Expiring, store.Members, appendID(nil, 0), appendTombstoneKey(nil, nil), deadlineBytes)
+	count(&c.Keys, store.Records, nil, nil, layout.HashBytes)
+	count(&c.Keys, store.History, nil, nil, layout.HashBytes)
+	count(&c.Expiring, store.Members, layout.AppendID(nil, 0), layout.AppendTombstoneKey(nil, nil), layout.DeadlineBytes)
 	if err == nil && tooMany() {
 		err = keycount.ErrTooMany
 	}

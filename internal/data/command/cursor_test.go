@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/homestead-db/homestead/internal/base/partition"
+	"github.com/homestead-db/homestead/internal/data/engine"
 )
 
 // scanAll scans the collection k to its end, and returns how many different words that gave.
@@ -58,13 +59,13 @@ func TestScanStartsAgainIfItsCollectionsOrderChanges(t *testing.T) {
 func TestConfinedProgramTouchesOnlyItsPartition(t *testing.T) {
 	h := newHome(t)
 	h.env.Confined = true
-	h.expect(program(Multi, "set {p}a 1; rename {p}a {q}a"), "-"+string(errStrayKey))
+	h.expect(program(Multi, "set {p}a 1; rename {p}a {q}a"), "-"+string(engine.ErrStrayKey))
 	if len(h.effects) > 0 {
 		t.Error("it wrote something")
 	}
 	h.expect(program(Multi, "set {p}a 1; rename {p}a p"), "*2 +OK +OK")
 	h.env.Partition = partition.Reserved("west")
 	h.check("set "+string(h.env.Partition)+"record 1", "+OK")
-	h.check("set "+string(partition.Reserved("east"))+"record 1", "-"+string(errStrayKey))
-	h.check("set untagged 1", "-"+string(errStrayKey))
+	h.check("set "+string(partition.Reserved("east"))+"record 1", "-"+string(engine.ErrStrayKey))
+	h.check("set untagged 1", "-"+string(engine.ErrStrayKey))
 }

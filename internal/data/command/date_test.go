@@ -1,6 +1,10 @@
 package command
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/homestead-db/homestead/internal/data/engine"
+)
 
 func TestAVagueTimeCutsNoLifeShort(t *testing.T) {
 	h := newHome(t)
@@ -23,7 +27,7 @@ func TestAProgramSaysIfItNeededATimeThatWasUnknown(t *testing.T) {
 	h := newHome(t)
 	h.do("set lasting 1")
 	h.do("set fleeting 1 ex 10")
-	h.env = Env{Partition: h.env.Partition, Seed: h.env.Seed, Undated: true}
+	h.env = engine.Env{Partition: h.env.Partition, Seed: h.env.Seed, Undated: true}
 	undated := func(p *Program) bool {
 		h.pending.Begin(&h.tx, h.slot)
 		_, report := h.runner.Run(p, &h.tx, h.env, nil)

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/homestead-db/homestead/internal/base/wire"
+	"github.com/homestead-db/homestead/internal/data/engine"
 	"github.com/homestead-db/homestead/internal/data/rdb"
 	"github.com/homestead-db/homestead/internal/storage/store"
 )
@@ -112,21 +113,21 @@ func TestAFieldThatAnAbortHasShownMissingStaysGone(t *testing.T) {
 
 func TestTheMostFieldsExpireInOneWrite(t *testing.T) {
 	h := newUpgradedHome(t)
-	h.fill("hset", "{p}h", 3*MaxExpiringFields)
+	h.fill("hset", "{p}h", 3*engine.MaxExpiringFields)
 	var names strings.Builder
-	for i := range MaxExpiringFields {
+	for i := range engine.MaxExpiringFields {
 		fmt.Fprint(&names, " m", i)
 	}
-	h.check(fmt.Sprint("hpexpire {p}h 5 fields ", MaxExpiringFields, names.String()), "*10000 :1…")
+	h.check(fmt.Sprint("hpexpire {p}h 5 fields ", engine.MaxExpiringFields, names.String()), "*10000 :1…")
 	h.check("hpexpire {p}h 5 fields 1 m20000", "-ERR hash exceeds the limit…")
-	h.check("hsetex {p}g ex 5 fields 1 "+strings.Repeat("n", MaxExpiringBytes+1)+" v", "-ERR hash exceeds the limit…")
+	h.check("hsetex {p}g ex 5 fields 1 "+strings.Repeat("n", engine.MaxExpiringBytes+1)+" v", "-ERR hash exceeds the limit…")
 	h.env.NowMillis += 10
-	h.env.Brevity = Brief
+	h.env.Brevity = engine.Brief
 	h.pending.Begin(&h.tx, h.slot)
 	if _, report := h.runner.Run(program(Single, "hlen {p}h"), &h.tx, h.env, nil); !report.Expensive || h.tx.End() != nil {
 		t.Errorf("a brief run reports %+v", report)
 	}
-	h.env.Brevity = Brevity{}
+	h.env.Brevity = engine.Brevity{}
 	h.check("hlen {p}h", ":20000")
 }
 

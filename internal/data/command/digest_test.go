@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/cespare/xxhash/v2"
+
+	"github.com/homestead-db/homestead/internal/data/layout"
 )
 
 // Digests are stored, so they must never change.
@@ -16,7 +18,7 @@ func TestADigestIsTheHashOfAllTheWords(t *testing.T) {
 		for _, words := range [][]string{{"mset", "a", value, "b", value}, {"get", "a"}} {
 			text = binary.AppendUvarint(text, uint64(len(words)))
 			for _, word := range words {
-				text = appendField(text, []byte(word))
+				text = layout.AppendField(text, []byte(word))
 			}
 		}
 		if new(Runner).digest(program(Atomic, "MSET a "+value+" b "+value+";Get a")) != xxhash.Sum64(text) {

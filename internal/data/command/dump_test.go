@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/homestead-db/homestead/internal/data/engine"
+	"github.com/homestead-db/homestead/internal/data/layout"
 	"github.com/homestead-db/homestead/internal/data/rdb"
 )
 
@@ -23,7 +25,7 @@ func TestWhatIsDumpedIsRestored(t *testing.T) {
 			reads[key] = read
 		}
 	}
-	h.do("SET {p}text " + strings.Repeat("t", 3*chunkBytes))
+	h.do("SET {p}text " + strings.Repeat("t", 3*engine.ChunkBytes))
 	h.do("APPEND {p}text spread")
 	h.write(program(Multi, "XADD {p}stream 1 a b; XADD {p}stream 2 c d; XGROUP CREATE {p}stream g 0; XREADGROUP GROUP g w STREAMS {p}stream >; XDEL {p}stream 1"))
 	for key, read := range reads {
@@ -63,8 +65,8 @@ func TestARestoreThatFailsChangesNothing(t *testing.T) {
 		"-ERR invalid expire time…":    restoring("{p}k", "9223372036854775807", good, "REPLACE"),
 		"-ERR DUMP payload version…":   restoring("{p}k", "0", good[2:], "REPLACE"),
 		"-ERR Bad data format":         restoring("{p}k", "0", set(0), "REPLACE"),
-		"-ERR transaction exceeds…":    restoring("{p}k", "0", set(MaxHomeSteps+1000), "REPLACE"),
-		"-ERR string exceeds maximum…": restoring("{p}k", "0", rdb.AppendPayload(nil, &rdb.Value{Type: rdb.String, Text: make([]byte, MaxValueBytes+1)}), "REPLACE"),
+		"-ERR transaction exceeds…":    restoring("{p}k", "0", set(engine.MaxHomeSteps+1000), "REPLACE"),
+		"-ERR string exceeds maximum…": restoring("{p}k", "0", rdb.AppendPayload(nil, &rdb.Value{Type: rdb.String, Text: make([]byte, layout.MaxValueBytes+1)}), "REPLACE"),
 	} {
 		h.expect(p, want)
 		h.check("GET {p}k", "$4 kept")

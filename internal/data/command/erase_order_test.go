@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/data/engine"
 	"github.com/homestead-db/homestead/internal/data/event"
 )
 
@@ -50,7 +51,7 @@ func TestASlowerHomeNarrowsNoErasuresMargin(t *testing.T) {
 func TestASendThatFollowsItsSendersErasureRevivesNoErasedReceiver(t *testing.T) {
 	sender, receiver := newHome(t), newReceiver(t)
 	sender.env.NowMillis = receiver.env.NowMillis + 800
-	sender.env.HorizonMillis = sender.env.NowMillis + skewMillis
+	sender.env.HorizonMillis = sender.env.NowMillis + engine.SkewMillis
 	sender.check("hs.erase {p}", ":0")
 	sender.expect(program(Atomic, "hs.send set {q} secret"), "*1 +OK")
 	receiver.check("hs.erase {q}", ":0")

@@ -11,7 +11,10 @@ import (
 	"testing"
 
 	"github.com/homestead-db/homestead/internal/base/resp"
+	"github.com/homestead-db/homestead/internal/data/engine"
 	"github.com/homestead-db/homestead/internal/data/event"
+	"github.com/homestead-db/homestead/internal/data/feeds"
+	"github.com/homestead-db/homestead/internal/data/restores"
 	"github.com/homestead-db/homestead/internal/lab/knownbug"
 	"github.com/homestead-db/homestead/internal/lab/market"
 	"github.com/homestead-db/homestead/internal/storage/store"
@@ -31,7 +34,7 @@ type fedHome struct {
 func newFedHome(tb testing.TB) *fedHome {
 	h := &fedHome{home: newHome(tb), stream: newHome(tb), lastID: "0"}
 	h.feed = event.Feed{ID: 1, Patterns: [][]byte{[]byte("{[pq]}*")}, RetainSeconds: 3600}
-	h.env.Log = &Log{Feeds: []event.Feed{h.feed}}
+	h.env.Log = &engine.Log{Feeds: []event.Feed{h.feed}}
 	h.stream.enter([]byte("f:0"))
 	h.onStream(event.Open, nil)
 	return h
@@ -85,7 +88,7 @@ func TestWhatAFeedSaysOfEachWrite(t *testing.T) {
 	h.fill("zadd", "{p}z", 1000)
 	h.expectNews("zadd {p}z 1.5 m7; zrem {p}z m8", "[key {p}z op update type zset +m7 1.5 version 7] [key {p}z op update type zset -m8  version 8]")
 	h.expectNews("xadd {p}s 1-1 f v; xgroup create {p}s g 0", "[key {p}s op set type stream +1-1 f v version 9]")
-	h.fill("sadd", "other{p}set", maxLoggedMembers+1)
+	h.fill("sadd", "other{p}set", engine.MaxLoggedMembers+1)
 	h.expectNews("rename other{p}set {p}set", "[key {p}set op set type set omitted 1 version 10]")
 }
 
@@ -327,11 +330,11 @@ func TestNoClientCanChangeAFeedsEntries(t *testing.T) {
 	h := newFedHome(t)
 	h.relay(program(Single, "set {p}a 1"))
 	for _, text := range []string{"xadd K * a b", "xtrim K maxlen 0", "xdel K 1-1", "xsetid K 9-9", "del K", "set K 1", "expire K 1", "rename K K2", "copy K K2"} {
-		h.stream.check(strings.ReplaceAll(text, "K", feedKey), "-"+string(errFeedStream))
+		h.stream.check(strings.ReplaceAll(text, "K", feedKey), "-"+string(engine.ErrFeedStream))
 	}
 	h.stream.check("hs.erase {f:0}", ":0")
 	h.stream.check("xlen "+feedKey, ":1")
-	if keys := Loadable(h.stream.contents(), nil, 0).Keys; keys > 0 {
+	if keys := restores.Loadable(h.stream.contents(), nil, 0).Keys; keys > 0 {
 		t.Error("a restore would bring the stream back")
 	}
 }
@@ -342,13 +345,13 @@ func TestAnErasureReachesTheFeed(t *testing.T) {
 		h.enter([]byte(name))
 		h.relay(program(Multi, text))
 	}
-	for range 3 * maxRedactions {
+	for range 3 * feeds.MaxRedactions {
 		in("p", "set {p}a secret; set {p}gone secret; del {p}gone")
 		in("q", "set {q}a private")
 	}
 	in("p", "hs.erase {p}; set {p}a anew")
 	h.onStream(event.Tend, nil)
-	if seen := fmt.Sprint(h.news()); strings.Contains(seen, "secret") || strings.Count(seen, "private") != 3*maxRedactions {
+	if seen := fmt.Sprint(h.news()); strings.Contains(seen, "secret") || strings.Count(seen, "private") != 3*feeds.MaxRedactions {
 		t.Error("readers see erased values, or have lost others")
 	}
 	in("q", "hs.erase {q}") // amid a scrub
@@ -367,7 +370,7 @@ func TestAnErasureReachesTheFeed(t *testing.T) {
 func TestAScrubGoesThroughAllOfALongStream(t *testing.T) {
 	h := newFedHome(t)
 	h.enter([]byte("q"))
-	for range tendedEntries/1000 + 1 {
+	for range feeds.TendedEntries/1000 + 1 {
 		h.relay(program(Multi, strings.Repeat("set {q}a 1;", 999)+"set {q}a 1"))
 	}
 	h.enter([]byte("p"))
@@ -382,7 +385,7 @@ func TestAScrubGoesThroughAllOfALongStream(t *testing.T) {
 
 func TestAScrubHurriesIfItWouldEndLate(t *testing.T) {
 	h := newFedHome(t)
-	h.relay(program(Multi, strings.Repeat("set {p}a secret;", 10*maxRedactions)+"hs.erase {p}"))
+	h.relay(program(Multi, strings.Repeat("set {p}a secret;", 10*feeds.MaxRedactions)+"hs.erase {p}"))
 	if len(h.onStream(event.Tend, nil).Bytes) > 0 {
 		t.Error("a scrub hurries with an hour to go")
 	}
@@ -502,7 +505,7 @@ func TestAFeedThatARestoreLeavesOutGivesAnyReaderAnError(t *testing.T) {
 	h, restored := newFedHome(t), newHome(t)
 	restored.enter([]byte("f:0"))
 	for _, piece := range h.stream.loadable() {
-		restored.load(restored.env.Partition, "1", "0", LoadPut, piece)
+		restored.load(restored.env.Partition, "1", "0", restores.LoadPut, piece)
 	}
 	restored.check("xread streams feed:{f:0} 1800000000000", "-GAP …")
 	h.stream = restored
@@ -554,14 +557,14 @@ func TestAGroupAtTheOldestEntryHasTimeForItsFirstRead(t *testing.T) {
 
 func TestAScrubCanGoInStepsThatAnyLinkCarries(t *testing.T) {
 	h, random := newFedHome(t), rand.NewChaCha8([32]byte{})
-	for range maxRedactions {
+	for range feeds.MaxRedactions {
 		value := make([]byte, 2000)
 		_, _ = random.Read(value)
 		h.relay(program(Single, fmt.Sprintf("mset {p}a secret {q}a %x", value)))
 	}
 	h.relay(program(Single, "hs.erase {p}"))
 	for len(h.onStream(event.Untended, nil).Bytes) > 0 {
-		if h.onStream(event.Tend, []byte("little")); len(h.stream.effects) > pieceBytes {
+		if h.onStream(event.Tend, []byte("little")); len(h.stream.effects) > engine.PieceBytes {
 			t.Fatalf("a step has written %d bytes", len(h.stream.effects))
 		}
 	}
@@ -580,7 +583,7 @@ func TestAGroupThatWasLostWithItsFeedResumesWithAGap(t *testing.T) {
 		if pieces := h.stream.loadable(); restored {
 			h.stream = newHome(t)
 			h.stream.enter([]byte("f:0"))
-			h.stream.load("f:0", "1", "0", LoadPut, pieces[0])
+			h.stream.load("f:0", "1", "0", restores.LoadPut, pieces[0])
 		} else {
 			h.onStream(event.Remove, nil)
 			h.feed.ID++
@@ -614,7 +617,7 @@ func TestAGroupResumesWithAGapAfterARestoreThatHasNoTraceOfIt(t *testing.T) {
 		h.feed.Snapshot = c.snapshot
 		h.stream.enter([]byte("f:0"))
 		for _, piece := range pieces {
-			h.stream.load("f:0", "1", "0", LoadPut, piece)
+			h.stream.load("f:0", "1", "0", restores.LoadPut, piece)
 		}
 		h.onStream(event.Open, nil)
 		h.relay(program(Single, "set {p}a 1"))

@@ -7,13 +7,15 @@ import (
 	"testing"
 
 	"github.com/homestead-db/homestead/internal/base/partition"
+	"github.com/homestead-db/homestead/internal/data/engine"
 	"github.com/homestead-db/homestead/internal/data/event"
+	"github.com/homestead-db/homestead/internal/data/restores"
 	"github.com/homestead-db/homestead/internal/storage/store"
 )
 
 // step runs a program, and stores its fence as a sequencer does.
-func (h *home) step(p *Program) (reply string, report Report) {
-	reply, report = string(h.write(p)), h.runner.report
+func (h *home) step(p *Program) (reply string, report engine.Report) {
+	reply, report = string(h.write(p)), h.runner.Report
 	header := store.Write{Slot: h.slot, Space: store.Headers, Key: h.env.Partition, Value: (&partition.Header{Fence: report.Fence}).Encode()}
 	if err := h.shard.Apply(store.AppendPut(nil, header)); err != nil {
 		h.Fatal(err)
@@ -30,7 +32,7 @@ func TestAFenceAdmitsOnlyItsRestoreAndAnErasure(t *testing.T) {
 		}
 	}
 	h.check("set {p}a 1", "+OK")
-	expect("hs.load {p} 3 0 fence {p}*; hs.load {p} 3 0 vacant {p}*", "-"+LoadExistsCode, false)
+	expect("hs.load {p} 3 0 fence {p}*; hs.load {p} 3 0 vacant {p}*", "-"+engine.ExistsCode, false)
 	expect("hs.load {p} 3 0 fence {p}*", "*1", true)
 	for _, p := range []*Program{program(Single, "get {p}a"), program(Multi, "del {p}a"), program(Versions, "{p}a"), program(Atomic, "get {p}a; hs.erase {p}"), parcel(event.Deliver, 0, nil)} {
 		if reply, report := h.step(p); reply != "" || !report.Fenced {
@@ -43,13 +45,13 @@ func TestAFenceAdmitsOnlyItsRestoreAndAnErasure(t *testing.T) {
 	for i := range 30 {
 		source.words("HSET", "{p}hash", fmt.Sprint(i), strings.Repeat("orphan", 500))
 	}
-	h.words("HS.LOAD", "{p}", "3", "0", LoadPut, source.loadable()[0])
-	expect("hs.load {p} 0 0 expect -", "-"+LoadFencedCode, true)
-	expect("hs.load {p} 5 0 fence {p}a", "-"+LoadFencedCode, true)
+	h.words("HS.LOAD", "{p}", "3", "0", restores.LoadPut, source.loadable()[0])
+	expect("hs.load {p} 0 0 expect -", "-"+restores.LoadFencedCode, true)
+	expect("hs.load {p} 5 0 fence {p}a", "-"+restores.LoadFencedCode, true)
 	if expect("hs.load {p} 5 0 fence *", "*1", true); bytes.Contains(h.contents(), []byte("orphan")) {
 		t.Error("the members that an unfinished restore had stored outlast the next")
 	}
-	expect("hs.load {p} 3 0 expect -; hs.load {p} 3 0 unfence -", "-"+LoadFencedCode, true)
+	expect("hs.load {p} 3 0 expect -; hs.load {p} 3 0 unfence -", "-"+restores.LoadFencedCode, true)
 	expect("hs.erase {p}", "*1", false)
 }
 
@@ -60,14 +62,14 @@ func TestOnlyAFenceWithTheSameLabelIsInherited(t *testing.T) {
 			reply, _ := h.step(&Program{Commands: [][][]byte{bytes.Split([]byte("hs.load,{p},"+nonce+",0,"+step+","+data), []byte(","))}})
 			return reply
 		}
-		refused := func(reply string) bool { return strings.HasPrefix(reply, "-"+LoadFencedCode) }
-		if !refused(step("3", LoadInherit, label)) || refused(step("3", LoadFence, label)) || !refused(step("5", LoadInherit, "other")) {
+		refused := func(reply string) bool { return strings.HasPrefix(reply, "-"+restores.LoadFencedCode) }
+		if !refused(step("3", restores.LoadInherit, label)) || refused(step("3", restores.LoadFence, label)) || !refused(step("5", restores.LoadInherit, "other")) {
 			t.Errorf("with the label %q, a missing fence or another one is inherited", label)
 		}
-		if refused(step("5", LoadInherit, label)) || refused(step("7", LoadInherit, label)) || !refused(step("5", LoadExpect, "")) {
+		if refused(step("5", restores.LoadInherit, label)) || refused(step("7", restores.LoadInherit, label)) || !refused(step("5", restores.LoadExpect, "")) {
 			t.Errorf("with the label %q, the fence does not pass from one killed run to the next", label)
 		}
-		if step("9", LoadFence, "*"); !refused(step("11", LoadInherit, label)) {
+		if step("9", restores.LoadFence, "*"); !refused(step("11", restores.LoadInherit, label)) {
 			t.Errorf("with the label %q, the fence of a replacement is inherited", label)
 		}
 	}
@@ -78,9 +80,9 @@ func TestAStepThatClearsIsBoundedInBytes(t *testing.T) {
 	for i := range 400 {
 		h.words("SET", fmt.Sprintf("{p}%030000d", i), "1", "EX", "100")
 	}
-	h.expect(program(Atomic, "hs.load {p} 0 0 expect -; hs.load {p} 0 0 clear *"), "-ERR "+LoadTooLarge+"…")
+	h.expect(program(Atomic, "hs.load {p} 0 0 expect -; hs.load {p} 0 0 clear *"), "-ERR "+restores.LoadTooLarge+"…")
 	for _, left := range []string{":1", ":1", ":0"} {
-		if reply := h.load("{p}", "0", "0", LoadClear, "*"); reply != left+"\r\n" {
+		if reply := h.load("{p}", "0", "0", restores.LoadClear, "*"); reply != left+"\r\n" {
 			t.Errorf("a step gives %q, not %s", reply, left)
 		}
 	}
@@ -126,7 +128,7 @@ func TestATakeoverDropsNoMembersOfAKeyThatStays(t *testing.T) {
 		source.words("HSET", "{p}hash", fmt.Sprint(i), strings.Repeat("kettle", 500))
 	}
 	for _, piece := range append(source.loadable(), source.loadable()[0]) { // as a second run does, and is stopped
-		h.load("{p}", "3", "0", LoadPut, piece)
+		h.load("{p}", "3", "0", restores.LoadPut, piece)
 	}
 	h.step(program(Atomic, "hs.load {p} 5 0 fence {p}other"))
 	h.step(program(Atomic, "hs.load {p} 7 0 fence {p}other; hs.load {p} 7 0 unfence -"))
@@ -138,6 +140,6 @@ func TestATakeoverDropsNoMembersOfAKeyThatStays(t *testing.T) {
 func TestAWholeRestoreWritesOnlyBehindTheClustersFence(t *testing.T) {
 	h := newHome(t)
 	h.check("set {p}a 1", "+OK")
-	h.check(fmt.Sprint("hs.load {p} 3 0 clear * ", h.env.NowMillis+20_000), "-"+LoadLiftedCode+"…")
+	h.check(fmt.Sprint("hs.load {p} 3 0 clear * ", h.env.NowMillis+20_000), "-"+restores.LoadLiftedCode+"…")
 	h.check("exists {p}a", ":1")
 }

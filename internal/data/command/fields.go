@@ -3,11 +3,14 @@ package command
 import (
 	"errors"
 	"slices"
+
+	"github.com/homestead-db/homestead/internal/data/engine"
+	"github.com/homestead-db/homestead/internal/data/layout"
 )
 
 // This file has the commands that name a hash's fields after FIELDS, most of which deal with their deadlines.
 
-const errFieldCount replyError = "ERR numfields should be greater than 0 and match the provided number of fields"
+const errFieldCount engine.Error = "ERR numfields should be greater than 0 and match the provided number of fields"
 
 // The replies for one field.
 const (
@@ -17,7 +20,7 @@ const (
 
 // cutFields splits words at FIELDS, has the options before it parsed, and returns the words after the count. Each field has so many.
 func cutFields(words [][]byte, width int, parse func(options [][]byte) error) ([][]byte, error) {
-	at := slices.IndexFunc(words[:len(words)-1], func(word []byte) bool { return is(word, "fields") })
+	at := slices.IndexFunc(words[:len(words)-1], func(word []byte) bool { return engine.Is(word, "fields") })
 	if at < 0 {
 		return nil, errFieldCount
 	} else if err := parse(words[:at]); err != nil {
@@ -27,7 +30,7 @@ func cutFields(words [][]byte, width int, parse func(options [][]byte) error) ([
 }
 
 func countedFields(words [][]byte, width int) ([][]byte, error) {
-	n, ok := parseInt(words[0])
+	n, ok := engine.ParseInt(words[0])
 	if fields := words[1:]; !ok {
 		return nil, errNotInteger
 	} else if n <= 0 || len(fields)%width != 0 || n != int64(len(fields)/width) {
@@ -37,36 +40,36 @@ func countedFields(words [][]byte, width int) ([][]byte, error) {
 }
 
 // eachField replies with an array that has one reply for each field of a command without options.
-func (r *Runner) eachField(args [][]byte, reply func(o *object, name []byte)) error {
+func (r *Runner) eachField(args [][]byte, reply func(o *engine.Object, name []byte)) error {
 	names, err := countedFields(args[3:], 1)
 	if errors.Is(err, errFieldCount) && r.command.Flags&ReadOnly != 0 {
 		return errSyntax
 	} else if err != nil {
 		return err
 	}
-	o, err := r.openAs(args[1], hashKind)
+	o, err := r.OpenAs(args[1], layout.HashKind)
 	if err == nil {
-		o.replyForEach(names, func(name []byte) { reply(o, name) })
+		r.replyForEach(o, names, func(name []byte) { reply(o, name) })
 	}
 	return err
 }
 
-func (o *object) replyForEach(names [][]byte, reply func(name []byte)) {
-	o.loadDeadlines(names)
-	o.r.array(len(names))
+func (r *Runner) replyForEach(o *engine.Object, names [][]byte, reply func(name []byte)) {
+	o.LoadDeadlines(names)
+	r.array(len(names))
 	for _, name := range names {
 		reply(name)
 	}
 }
 
 // retime gives a field that exists a deadline, or none. One that has come deletes it.
-func (o *object) retime(name []byte, deadline int64, timed bool) (result int) {
-	if timed && deadline <= o.r.earliest() {
-		o.delete(name)
+func retime(o *engine.Object, name []byte, deadline int64, timed bool) (result int) {
+	if timed && deadline <= o.Tx.Earliest() {
+		o.Delete(name)
 		return deletedAtOnce
-	} else if deadline != o.deadlineOf(name) {
-		o.setDeadline(name, deadline)
-		o.changed = true
+	} else if deadline != o.DeadlineOf(name) {
+		o.SetDeadline(name, deadline)
+		o.Changed = true
 	}
 	return retimed
 }
@@ -82,17 +85,17 @@ func hexpire(unit timeUnit) handler {
 		if err != nil {
 			return err
 		}
-		o, err := r.openAs(args[1], hashKind)
+		o, err := r.OpenAs(args[1], layout.HashKind)
 		if err != nil {
 			return err
 		}
-		o.replyForEach(names, func(name []byte) {
-			if _, found := o.lookup(name); !found {
+		r.replyForEach(o, names, func(name []byte) {
+			if _, found := o.Lookup(name); !found {
 				r.addInt(noSuchField)
-			} else if !condition.allows(o.deadlineOf(name), deadline) {
+			} else if !condition.allows(o.DeadlineOf(name), deadline) {
 				r.addInt(unmet)
 			} else {
-				r.addInt(int64(o.retime(name, deadline, true)))
+				r.addInt(int64(retime(o, name, deadline, true)))
 			}
 		})
 		return nil
@@ -101,32 +104,32 @@ func hexpire(unit timeUnit) handler {
 
 func httl(unit timeUnit) handler {
 	return func(r *Runner, args [][]byte) error {
-		return r.eachField(args, func(o *object, name []byte) {
-			if _, found := o.lookup(name); !found {
+		return r.eachField(args, func(o *engine.Object, name []byte) {
+			if _, found := o.Lookup(name); !found {
 				r.addInt(noSuchField)
 			} else {
-				r.addInt(r.timeLeft(o.deadlineOf(name), unit))
+				r.addInt(r.timeLeft(o.DeadlineOf(name), unit))
 			}
 		})
 	}
 }
 
 func hpersist(r *Runner, args [][]byte) error {
-	return r.eachField(args, func(o *object, name []byte) {
-		if _, found := o.lookup(name); !found {
+	return r.eachField(args, func(o *engine.Object, name []byte) {
+		if _, found := o.Lookup(name); !found {
 			r.addInt(noSuchField)
-		} else if o.deadlineOf(name) == 0 {
+		} else if o.DeadlineOf(name) == 0 {
 			r.addInt(noDeadline)
 		} else {
-			r.addInt(int64(o.retime(name, 0, false)))
+			r.addInt(int64(retime(o, name, 0, false)))
 		}
 	})
 }
 
 func hgetdel(r *Runner, args [][]byte) error {
-	return r.eachField(args, func(o *object, name []byte) {
-		r.addOptional(o.lookup(name))
-		o.delete(name)
+	return r.eachField(args, func(o *engine.Object, name []byte) {
+		r.addOptional(o.Lookup(name))
+		o.Delete(name)
 	})
 }
 
@@ -141,9 +144,9 @@ func (s *fieldOptions) parse(words [][]byte, sets bool) (err error) {
 	for i, word := range words {
 		_, isTime := parseTimeUnit(words[max(i-1, 0)])
 		switch option := sets && (i == 0 || !isTime); {
-		case option && is(word, "fnx") && !s.fxx:
+		case option && engine.Is(word, "fnx") && !s.fxx:
 			s.fnx = true
-		case option && is(word, "fxx") && !s.fnx:
+		case option && engine.Is(word, "fxx") && !s.fnx:
 			s.fxx = true
 		default:
 			others = append(others, word)
@@ -168,7 +171,7 @@ func hgetex(r *Runner, args [][]byte) error {
 	if err != nil {
 		return err
 	}
-	o, err := r.openAs(args[1], hashKind)
+	o, err := r.OpenAs(args[1], layout.HashKind)
 	if err != nil {
 		return err
 	}
@@ -176,10 +179,10 @@ func hgetex(r *Runner, args [][]byte) error {
 	if err != nil {
 		return err
 	}
-	o.replyForEach(names, func(name []byte) {
-		value, found := o.lookup(name)
+	r.replyForEach(o, names, func(name []byte) {
+		value, found := o.Lookup(name)
 		if r.addOptional(value, found); found && (s.timed || s.persist) {
-			o.retime(name, deadline, s.timed)
+			retime(o, name, deadline, s.timed)
 		}
 	})
 	return nil
@@ -191,10 +194,10 @@ func hsetex(r *Runner, args [][]byte) error {
 	if err != nil {
 		return err
 	}
-	o, err := r.openAs(args[1], hashKind)
+	o, err := r.OpenAs(args[1], layout.HashKind)
 	if err != nil {
 		return err
-	} else if s.nx && o.exists || s.xx && !o.exists {
+	} else if s.nx && o.Exists || s.xx && !o.Exists {
 		return r.boolean(false)
 	}
 	deadline, err := s.deadline(r)
@@ -202,15 +205,15 @@ func hsetex(r *Runner, args [][]byte) error {
 		return err
 	}
 	for i := 0; i < len(pairs) && (s.fnx || s.fxx); i += 2 {
-		if _, found := o.lookup(pairs[i]); found == s.fnx {
+		if _, found := o.Lookup(pairs[i]); found == s.fnx {
 			return r.boolean(false)
 		}
 	}
 	for pair := range slices.Chunk(pairs, 2) {
-		if s.timed && deadline <= r.earliest() {
-			o.delete(pair[0])
-		} else if o.put(entry{pair[0], pair[1]}); !s.keepTTL {
-			o.setDeadline(pair[0], deadline)
+		if s.timed && deadline <= r.Earliest() {
+			o.Delete(pair[0])
+		} else if o.Put(layout.Entry{Name: pair[0], Value: pair[1]}); !s.keepTTL {
+			o.SetDeadline(pair[0], deadline)
 		}
 	}
 	return r.boolean(true)

@@ -9,6 +9,8 @@ import (
 	"testing"
 
 	"github.com/homestead-db/homestead/internal/base/wire"
+	"github.com/homestead-db/homestead/internal/data/engine"
+	"github.com/homestead-db/homestead/internal/data/layout"
 	"github.com/homestead-db/homestead/internal/storage/store"
 )
 
@@ -38,10 +40,10 @@ func TestACollectionLeavesItsDeletedBucketsBehind(t *testing.T) {
 			if removals > 0 {
 				h.check(c.remove+" k"+remove.String(), fmt.Sprint(":", removals))
 			}
-			g := h.recordOf("k").generations
-			if g.dead > uint64(2*(deadPerMember*len(model)+minDead)) {
-				t.Fatalf("%s: %d members lie among %d deleted ones", c.add, len(model), g.dead)
-			} else if g.moved == 0 {
+			g := h.recordOf("k").Generations
+			if g.Dead > uint64(2*(engine.DeadPerMember*len(model)+engine.MinDead)) {
+				t.Fatalf("%s: %d members lie among %d deleted ones", c.add, len(model), g.Dead)
+			} else if g.Moved == 0 {
 				return
 			}
 			amidMoves++
@@ -68,7 +70,7 @@ func TestACollectionLeavesItsDeletedBucketsBehind(t *testing.T) {
 			change(500, 500)
 		}
 		change(0, len(model)-10)
-		if g := h.recordOf("k").generations; g.current < 2 || amidMoves == 0 {
+		if g := h.recordOf("k").Generations; g.Current < 2 || amidMoves == 0 {
 			t.Errorf("%s: it has reached %+v, and was seen amid %d moves", c.add, g, amidMoves)
 		}
 		if buckets := h.stored(store.Members); c.add != "zadd" && buckets != len(model) {
@@ -90,16 +92,16 @@ func TestAMoveOfBucketsShowsNothingAndRefusesNothing(t *testing.T) {
 	}
 	h.check(remove(0, 45_000), ":45000")
 	h.check(remove(45_000, 89_000), ":44000")
-	h.env.Brevity = Brief
-	for i := 89_000; !h.runner.report.Expensive; i++ {
+	h.env.Brevity = engine.Brief
+	for i := 89_000; !h.runner.Report.Expensive; i++ {
 		if h.do(remove(i, i+1)); i > 95_000 {
 			t.Fatal("no brief run has left a move to a longer one")
 		}
 	}
-	h.env.Brevity = Brevity{}
+	h.env.Brevity = engine.Brevity{}
 	h.check(remove(95_000, 99_990), ":4990")
-	if c := h.recordOf("k"); c.generations.current == 0 && c.generations.moved == 0 || len(texts(h.do("smembers k"))) != c.count {
-		t.Errorf("it has reached %+v", c.generations)
+	if c := h.recordOf("k"); c.Generations.Current == 0 && c.Generations.Moved == 0 || len(texts(h.do("smembers k"))) != c.Count {
+		t.Errorf("it has reached %+v", c.Generations)
 	}
 }
 
@@ -107,7 +109,7 @@ func TestBucketsDoNotMoveInFormat7(t *testing.T) {
 	h := newHome(t)
 	h.env.Format = 7
 	h.fill("sadd", "k", 20_000)
-	if h.do("spop k 19990"); h.recordOf("k").generations != (generations{}) {
+	if h.do("spop k 19990"); h.recordOf("k").Generations != (layout.Generations{}) {
 		t.Error("its record has what v0.8.0 cannot read")
 	}
 }

@@ -3,9 +3,12 @@ package command
 import (
 	"fmt"
 	"strconv"
+
+	"github.com/homestead-db/homestead/internal/data/engine"
+	"github.com/homestead-db/homestead/internal/data/layout"
 )
 
-const errCondition replyError = "ERR HS.REQUIRE's condition must be EXISTS, MISSING, IS or ISNOT and a value, or one of = != < <= > >= and an integer"
+const errCondition engine.Error = "ERR HS.REQUIRE's condition must be EXISTS, MISSING, IS or ISNOT and a value, or one of = != < <= > >= and an integer"
 
 // A subject is what a guard is about: a key, or a field of its hash.
 type subject struct {
@@ -15,25 +18,25 @@ type subject struct {
 
 func (s subject) String() string {
 	if s.isField {
-		return fmt.Sprintf("field %s of %s", quote(s.field), quote(s.key))
+		return fmt.Sprintf("field %s of %s", engine.Quote(s.field), engine.Quote(s.key))
 	}
-	return quote(s.key)
+	return engine.Quote(s.key)
 }
 
 // require is HS.REQUIRE.
 func require(r *Runner, args [][]byte) error {
 	s, condition := subject{key: args[1]}, args[2:]
-	if len(condition) > 2 && is(condition[0], "field") {
+	if len(condition) > 2 && engine.Is(condition[0], "field") {
 		s.field, s.isField, condition = condition[1], true, condition[2:]
 	}
 	var err error
 	switch word := condition[0]; {
-	case len(condition) == 1 && (is(word, "exists") || is(word, "missing")):
-		err = r.requirePresence(s, is(word, "exists"))
+	case len(condition) == 1 && (engine.Is(word, "exists") || engine.Is(word, "missing")):
+		err = r.requirePresence(s, engine.Is(word, "exists"))
 	case len(condition) != 2:
 		err = errCondition
-	case is(word, "is") || is(word, "isnot"):
-		err = r.requireText(s, condition[1], is(word, "is"))
+	case engine.Is(word, "is") || engine.Is(word, "isnot"):
+		err = r.requireText(s, condition[1], engine.Is(word, "is"))
 	default:
 		err = r.requireInteger(s, word, condition[1])
 	}
@@ -44,24 +47,24 @@ func require(r *Runner, args [][]byte) error {
 }
 
 func aborted(format string, args ...any) error {
-	return replyError("ABORTED " + fmt.Sprintf(format, args...))
+	return engine.Error("ABORTED " + fmt.Sprintf(format, args...))
 }
 
 // valueOf returns a subject's string.
 func (r *Runner) valueOf(s subject) (value []byte, present bool, err error) {
-	k := stringKind
+	k := layout.StringKind
 	if s.isField {
-		k = hashKind
+		k = layout.HashKind
 	}
-	o, err := r.openAs(s.key, k)
+	o, err := r.OpenAs(s.key, k)
 	switch {
 	case err != nil:
 		return nil, false, err
 	case s.isField:
-		value, present = o.lookup(s.field)
+		value, present = o.Lookup(s.field)
 		return value, present, nil
 	}
-	return o.text(), o.exists, nil
+	return o.Text(), o.Exists, nil
 }
 
 func (r *Runner) requirePresence(s subject, wanted bool) (err error) {
@@ -69,7 +72,7 @@ func (r *Runner) requirePresence(s subject, wanted bool) (err error) {
 	if s.isField {
 		_, present, err = r.valueOf(s)
 	} else {
-		present = r.open(s.key).exists // of any kind
+		present = r.Open(s.key).Exists // of any kind
 	}
 	switch {
 	case err != nil || present == wanted:
@@ -88,9 +91,9 @@ func (r *Runner) requireText(s subject, text []byte, equal bool) error {
 	case !present:
 		return aborted("%s is missing", s)
 	case equal:
-		return aborted("%s is '%s', not '%s'", s, quote(value), quote(text))
+		return aborted("%s is '%s', not '%s'", s, engine.Quote(value), engine.Quote(text))
 	}
-	return aborted("%s is '%s'", s, quote(value))
+	return aborted("%s is '%s'", s, engine.Quote(value))
 }
 
 func (r *Runner) requireInteger(s subject, comparison, number []byte) error {
@@ -111,7 +114,7 @@ func (r *Runner) requireInteger(s subject, comparison, number []byte) error {
 	default:
 		return errCondition
 	}
-	bound, ok := parseInt(number)
+	bound, ok := engine.ParseInt(number)
 	if !ok {
 		return errNotInteger
 	}
@@ -119,7 +122,7 @@ func (r *Runner) requireInteger(s subject, comparison, number []byte) error {
 	if err != nil {
 		return err
 	}
-	switch n, ok := parseInt(orZero(value, present)); {
+	switch n, ok := engine.ParseInt(orZero(value, present)); {
 	case !ok:
 		return errNotInteger
 	case n < bound && ifLess, n == bound && ifEqual, n > bound && ifGreater:
@@ -131,5 +134,5 @@ func (r *Runner) requireInteger(s subject, comparison, number []byte) error {
 
 // version is HS.VERSION. It gives what WATCH compares, so that a script can guard a key of any size.
 func version(r *Runner, args [][]byte) error {
-	return r.bulk(strconv.AppendUint(r.digits[:0], r.versionOf(args[1]), 16))
+	return r.bulk(strconv.AppendUint(r.Digits[:0], r.VersionOf(args[1]), 16))
 }

@@ -10,6 +10,8 @@ import (
 	"github.com/homestead-db/homestead/internal/base/partition"
 	"github.com/homestead-db/homestead/internal/base/resp"
 	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/data/engine"
+	"github.com/homestead-db/homestead/internal/data/layout"
 	"github.com/homestead-db/homestead/internal/storage/store"
 )
 
@@ -22,7 +24,7 @@ type home struct {
 	pending *store.Pending
 	runner  Runner
 	tx      store.Tx
-	env     Env
+	env     engine.Env
 	slot    topology.Slot
 	// effects and reply are the latest program's.
 	effects, reply []byte
@@ -36,7 +38,7 @@ func newHomeIn(tb testing.TB, s *store.Store) *home {
 		tb.Fatal(err)
 	}
 	shard.SetWarm(true)
-	h := &home{TB: tb, shard: shard, pending: shard.NewPending(), env: Env{NowMillis: 1_800_000_000_000}}
+	h := &home{TB: tb, shard: shard, pending: shard.NewPending(), env: engine.Env{NowMillis: 1_800_000_000_000}}
 	h.enter([]byte("p"))
 	return h
 }
@@ -56,7 +58,7 @@ func (h *home) write(p *Program) []byte {
 	return h.reply
 }
 
-func (h *home) read(p *Program) (reply []byte, report Report) {
+func (h *home) read(p *Program) (reply []byte, report engine.Report) {
 	h.env.Seed++
 	h.shard.Begin(&h.tx, h.slot)
 	h.reply, report = h.runner.Run(p, &h.tx, h.env, h.reply[:0])
@@ -141,13 +143,13 @@ func (h *home) fill(name, key string, n int) {
 }
 
 // recordOf returns a key's record, without its contents.
-func (h *home) recordOf(key string) record {
+func (h *home) recordOf(key string) layout.Record {
 	h.shard.Begin(&h.tx, h.slot)
-	stored, _, _ := h.tx.Find(AppendRecordKey(nil, []byte(key)))
-	var c record
-	if ok := c.parse(stored); h.tx.End() != nil || !ok {
+	stored, _, _ := h.tx.Find(layout.AppendRecordKey(nil, []byte(key)))
+	var c layout.Record
+	if ok := c.Parse(stored); h.tx.End() != nil || !ok {
 		h.Fatalf("%s has no record", key)
 	}
-	c.head, c.tail, c.payload = nil, nil, nil
+	c.Head, c.Tail, c.Payload = nil, nil, nil
 	return c
 }

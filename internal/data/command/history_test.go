@@ -8,10 +8,11 @@ import (
 	"testing"
 
 	"github.com/homestead-db/homestead/internal/base/partition"
+	"github.com/homestead-db/homestead/internal/data/layout"
 	"github.com/homestead-db/homestead/internal/storage/store"
 )
 
-var longValue = strings.Repeat("v", historyBytes)
+var longValue = strings.Repeat("v", layout.HistoryBytes)
 
 func TestAKeyIsHistoryUntilItChangesMuchOrOften(t *testing.T) {
 	for commands, want := range map[string][2]int{ // keys in Records, and in History
@@ -56,7 +57,7 @@ func TestScanSeesAKeyOnceAsItLeavesHistory(t *testing.T) {
 	step := 0
 	seen := h.scan("type set count 7", func() {
 		for range 5 {
-			h.doAtKey(fmt.Sprintf("sadd {p}%d %s", step%keys, strings.Repeat("m", 1+step%2*historyBytes))) // half of which stay
+			h.doAtKey(fmt.Sprintf("sadd {p}%d %s", step%keys, strings.Repeat("m", 1+step%2*layout.HistoryBytes))) // half of which stay
 			step++
 		}
 	})
@@ -96,7 +97,7 @@ func TestScanWithATagVisitsOnlyItsPartition(t *testing.T) {
 	}
 	for i := range 100 {
 		for _, name := range append(neighbours, "p") {
-			h.doAtKey(fmt.Sprintf("set order:{%s}:%d %s", name, i, longValue[:i%2*historyBytes]+"v"[:1-i%2]))
+			h.doAtKey(fmt.Sprintf("set order:{%s}:%d %s", name, i, longValue[:i%2*layout.HistoryBytes]+"v"[:1-i%2]))
 		}
 	}
 	h.doAtKey("set {other}order:{p}:1 v")
@@ -131,7 +132,7 @@ func TestUpgradeEndsAlikeWhereverTheLogBegins(t *testing.T) {
 		if key := []byte("hash{p}k"); value == "" {
 			old.tx.Delete(store.Records, key)
 		} else {
-			old.tx.Put(store.Records, key, (&record{kind: stringKind, version: 1, payload: []byte(value)}).append(nil))
+			old.tx.Put(store.Records, key, (&layout.Record{Kind: layout.StringKind, Version: 1, Payload: []byte(value)}).Append(nil))
 		}
 		stores, writes = append(stores, chunk), append(writes, old.pending.Commit(&old.tx, 1, nil))
 		if err := cmp.Or(old.tx.End(), old.shard.Apply(writes[len(writes)-1])); err != nil {
@@ -139,11 +140,11 @@ func TestUpgradeEndsAlikeWhereverTheLogBegins(t *testing.T) {
 		}
 		for first := range writes {
 			h := newHome(t)
-			if err := cmp.Or(h.shard.Apply(UpgradeChunk(stores[first])), h.shard.Apply(UpgradeEffects(bytes.Join(writes[first:], nil)))); err != nil {
+			if err := cmp.Or(h.shard.Apply(layout.UpgradeChunk(stores[first])), h.shard.Apply(layout.UpgradeEffects(bytes.Join(writes[first:], nil)))); err != nil {
 				t.Fatal(err)
 			}
 			got, hot, historic := string(h.do("get {p}k").Bytes), h.stored(store.Records), h.stored(store.History)
-			if got != value || hot+historic != min(len(value), 1) || historic != len(value)/historyBytes {
+			if got != value || hot+historic != min(len(value), 1) || historic != len(value)/layout.HistoryBytes {
 				t.Errorf("write %d, from %d: %.10q, with %d and %d keys in the tiers", len(writes), first, got, hot, historic)
 			}
 		}

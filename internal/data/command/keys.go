@@ -3,16 +3,19 @@ package command
 import (
 	"bytes"
 	"math"
+
+	"github.com/homestead-db/homestead/internal/data/engine"
+	"github.com/homestead-db/homestead/internal/data/layout"
 )
 
 func del(r *Runner, args [][]byte) error {
 	deleted := 0
 	for _, key := range args[1:] {
-		if o := r.openToRemove(key); o.exists {
-			o.remove()
+		if o := r.OpenToRemove(key); o.Exists {
+			o.Remove()
 			deleted++
 		}
-		r.closeObjects()
+		r.CloseObjects()
 	}
 	return r.count(deleted)
 }
@@ -20,14 +23,14 @@ func del(r *Runner, args [][]byte) error {
 func exists(r *Runner, args [][]byte) error {
 	found := 0
 	for _, key := range args[1:] {
-		if r.versionOf(key) != 0 {
+		if r.VersionOf(key) != 0 {
 			found++
 		}
 	}
 	return r.count(found)
 }
 
-func typeOf(r *Runner, args [][]byte) error { return r.status(kindNames[r.open(args[1]).kind]) }
+func typeOf(r *Runner, args [][]byte) error { return r.status(layout.KindNames[r.Open(args[1]).Kind]) }
 
 func rename(r *Runner, args [][]byte) error {
 	if _, err := r.move(args[1], args[2], true); err != nil {
@@ -46,17 +49,17 @@ func renamenx(r *Runner, args [][]byte) error {
 
 // move renames a key. The parts of a spread value stay where they are.
 func (r *Runner) move(from, to []byte, replace bool) (moved bool, err error) {
-	source := r.open(from)
-	if !source.exists {
+	source := r.Open(from)
+	if !source.Exists {
 		return false, errNoSuchKey
 	}
-	target := r.open(to)
-	if bytes.Equal(from, to) || target.exists && !replace {
+	target := r.Open(to)
+	if bytes.Equal(from, to) || target.Exists && !replace {
 		return false, nil
 	}
-	target.become(source.kind)
-	target.record, source.record = source.record, record{}
-	source.remove()
+	target.Become(source.Kind)
+	target.Record, source.Record = source.Record, layout.Record{}
+	source.Remove()
 	return true, nil
 }
 
@@ -66,21 +69,21 @@ func copyKey(r *Runner, args [][]byte) error {
 		return err
 	}
 	if bytes.Equal(args[1], args[2]) {
-		return replyError("ERR source and destination objects are the same")
+		return engine.Error("ERR source and destination objects are the same")
 	}
-	source, target := r.open(args[1]), r.open(args[2])
-	if !source.exists || target.exists && !replace {
+	source, target := r.Open(args[1]), r.Open(args[2])
+	if !source.Exists || target.Exists && !replace {
 		return r.boolean(false)
 	}
-	target.become(source.kind)
-	switch target.deadline = source.deadline; {
-	case !source.spread():
-		target.record = source.record
-	case source.kind == stringKind:
-		target.setPayload(source.text())
+	target.Become(source.Kind)
+	switch target.Deadline = source.Deadline; {
+	case !source.Spread():
+		target.Record = source.Record
+	case source.Kind == layout.StringKind:
+		target.SetPayload(source.Text())
 	default:
-		target.summary = source.summary
-		target.fill(source.gather())
+		target.Summary = source.Summary
+		target.Fill(source.Gather())
 	}
 	return r.boolean(true)
 }
@@ -88,14 +91,14 @@ func copyKey(r *Runner, args [][]byte) error {
 func parseCopyOptions(args [][]byte) (replace bool, err error) {
 	for i := 0; i < len(args); i++ {
 		switch {
-		case is(args[i], "replace"):
+		case engine.Is(args[i], "replace"):
 			replace = true
-		case is(args[i], "db") && i+1 < len(args):
+		case engine.Is(args[i], "db") && i+1 < len(args):
 			i++
-			if db, ok := parseInt(args[i]); !ok {
+			if db, ok := engine.ParseInt(args[i]); !ok {
 				return false, errNotInteger
 			} else if db != 0 {
-				return false, replyError("ERR DB index is out of range")
+				return false, engine.Error("ERR DB index is out of range")
 			}
 		default:
 			return false, errSyntax
@@ -119,13 +122,13 @@ var (
 
 func parseTimeUnit(word []byte) (timeUnit, bool) {
 	switch {
-	case is(word, "ex"):
+	case engine.Is(word, "ex"):
 		return seconds, true
-	case is(word, "px"):
+	case engine.Is(word, "px"):
 		return milliseconds, true
-	case is(word, "exat"):
+	case engine.Is(word, "exat"):
 		return unixSeconds, true
-	case is(word, "pxat"):
+	case engine.Is(word, "pxat"):
 		return unixMilliseconds, true
 	}
 	return timeUnit{}, false
@@ -137,20 +140,20 @@ func (r *Runner) origin(n int64, unit timeUnit) int64 {
 	case unit.absolute:
 		return 0
 	case n <= 0:
-		return r.earliest() // the key is meant to go at once
+		return r.Earliest() // the key is meant to go at once
 	}
-	return r.latest()
+	return r.Latest()
 }
 
 // parseDeadline turns a time of at least least units into Unix milliseconds.
 func (r *Runner) parseDeadline(word []byte, unit timeUnit, least int64) (int64, error) {
-	n, ok := parseInt(word)
+	n, ok := engine.ParseInt(word)
 	if !ok {
 		return 0, errNotInteger
 	}
 	deadline, ok := addInts(n*unit.millis, r.origin(n, unit))
 	if !ok || n < least || n > math.MaxInt64/unit.millis || n < math.MinInt64/unit.millis {
-		return 0, replyError("ERR invalid expire time in '" + r.command.Name + "' command")
+		return 0, engine.Error("ERR invalid expire time in '" + r.command.Name + "' command")
 	}
 	return deadline, nil
 }
@@ -161,23 +164,23 @@ type expiryCondition struct{ nx, xx, gt, lt bool }
 func (c *expiryCondition) parse(words [][]byte) error {
 	for _, word := range words {
 		switch {
-		case is(word, "nx"):
+		case engine.Is(word, "nx"):
 			c.nx = true
-		case is(word, "xx"):
+		case engine.Is(word, "xx"):
 			c.xx = true
-		case is(word, "gt"):
+		case engine.Is(word, "gt"):
 			c.gt = true
-		case is(word, "lt"):
+		case engine.Is(word, "lt"):
 			c.lt = true
 		default:
-			return replyError("ERR Unsupported option " + quote(word))
+			return engine.Error("ERR Unsupported option " + engine.Quote(word))
 		}
 	}
 	switch {
 	case c.nx && (c.xx || c.gt || c.lt):
-		return replyError("ERR NX and XX, GT or LT options at the same time are not compatible")
+		return engine.Error("ERR NX and XX, GT or LT options at the same time are not compatible")
 	case c.gt && c.lt:
-		return replyError("ERR GT and LT options at the same time are not compatible")
+		return engine.Error("ERR GT and LT options at the same time are not compatible")
 	}
 	return nil
 }
@@ -199,22 +202,22 @@ func expire(unit timeUnit) handler {
 		if err != nil {
 			return err
 		}
-		o := r.open(args[1])
-		if !o.exists || !condition.allows(o.deadline, deadline) {
+		o := r.Open(args[1])
+		if !o.Exists || !condition.allows(o.Deadline, deadline) {
 			return r.boolean(false)
 		}
-		o.expireAt(deadline)
+		o.ExpireAt(deadline)
 		return r.boolean(true)
 	}
 }
 
 func ttl(unit timeUnit) handler {
 	return func(r *Runner, args [][]byte) error {
-		o := r.open(args[1])
-		if !o.exists {
+		o := r.Open(args[1])
+		if !o.Exists {
 			return r.integer(-2)
 		}
-		return r.integer(r.timeLeft(o.deadline, unit))
+		return r.integer(r.timeLeft(o.Deadline, unit))
 	}
 }
 
@@ -223,18 +226,9 @@ func (r *Runner) timeLeft(deadline int64, unit timeUnit) int64 {
 	if deadline == 0 {
 		return noDeadline
 	} else if !unit.absolute {
-		deadline = max(0, deadline-r.latest())
+		deadline = max(0, deadline-r.Latest())
 	}
 	return int64((uint64(deadline) + uint64(unit.millis/2)) / uint64(unit.millis))
 }
 
-func persist(r *Runner, args [][]byte) error { return r.boolean(r.open(args[1]).persist()) }
-
-// persist removes the deadline, and reports whether there was one.
-func (o *object) persist() bool {
-	if o.deadline == 0 {
-		return false
-	}
-	o.deadline, o.changed = 0, true
-	return true
-}
+func persist(r *Runner, args [][]byte) error { return r.boolean(r.Open(args[1]).Persist()) }

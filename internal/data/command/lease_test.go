@@ -3,6 +3,8 @@ package command
 import (
 	"fmt"
 	"testing"
+
+	"github.com/homestead-db/homestead/internal/data/restores"
 )
 
 func TestARestoresWriteIsRefusedAfterItsDeadline(t *testing.T) {
@@ -13,7 +15,7 @@ func TestARestoresWriteIsRefusedAfterItsDeadline(t *testing.T) {
 		want       string
 	}{{-1, "$-1"}, {1, "$3 old"}} {
 		h.env.Fenced = true
-		h.words("HS.LOAD", "p", "1", "0", LoadPut, source.loadable()[0], fmt.Sprint(h.env.NowMillis+c.millisLeft))
+		h.words("HS.LOAD", "p", "1", "0", restores.LoadPut, source.loadable()[0], fmt.Sprint(h.env.NowMillis+c.millisLeft))
 		h.env.Fenced = false
 		h.check("get {p}k", c.want)
 	}

@@ -1,6 +1,10 @@
 package command
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/homestead-db/homestead/internal/data/restores"
+)
 
 func TestIDsAndSendsAreLeftoversAndAnErasureIsNot(t *testing.T) {
 	under := func(id, text string) *Program {
@@ -25,7 +29,7 @@ func TestIDsAndSendsAreLeftoversAndAnErasureIsNot(t *testing.T) {
 		}
 		for _, where := range []string{"memory", "files"} {
 			snapshot := h.shard.Snapshot()
-			left, err := HasLeftovers(snapshot)
+			left, err := restores.HasLeftovers(snapshot)
 			if snapshot.Close(); err != nil || left != try.left {
 				t.Errorf("after %s, it finds leftovers in %s: %t (%v)", name, where, left, err)
 			} else if err := h.shard.Freeze(nil).Write(); err != nil {

@@ -8,6 +8,9 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/homestead-db/homestead/internal/data/engine"
+	"github.com/homestead-db/homestead/internal/data/layout"
+	"github.com/homestead-db/homestead/internal/data/restores"
 	"github.com/homestead-db/homestead/internal/storage/delta"
 	"github.com/homestead-db/homestead/internal/storage/store"
 )
@@ -36,7 +39,7 @@ func (h *home) contents() []byte {
 
 // loadable returns each of the writes that a restore would make of the home's data.
 func (h *home) loadable() (pieces [][]byte) {
-	for _, w := range Loadable(h.contents(), nil, h.env.NowMillis).Writes {
+	for _, w := range restores.Loadable(h.contents(), nil, h.env.NowMillis).Writes {
 		pieces = append(pieces, store.AppendPut(nil, w))
 	}
 	return pieces
@@ -60,9 +63,9 @@ func TestLoadsMayComeInAnyOrderAndTwice(t *testing.T) {
 	backward := slices.Clone(pieces)
 	slices.Reverse(backward)
 	for nonce, order := range slices.Repeat([][][]byte{slices.Concat(backward, pieces), slices.Concat(pieces, backward)}, 2) {
-		target.load("{p}", "0", "0", LoadClear, "*")
+		target.load("{p}", "0", "0", restores.LoadClear, "*")
 		for _, piece := range order {
-			if reply := target.load("{p}", fmt.Sprint(nonce), "0", LoadPut, piece); reply != "+OK\r\n" {
+			if reply := target.load("{p}", fmt.Sprint(nonce), "0", restores.LoadPut, piece); reply != "+OK\r\n" {
 				t.Fatalf("a load gives %q", reply)
 			}
 		}
@@ -87,9 +90,9 @@ func TestAnErasureFindsWhatARestoreLeftUnfinished(t *testing.T) {
 	for killedAt := range len(pieces) + 1 {
 		target := newHome(t)
 		for _, piece := range pieces[:killedAt] {
-			target.load("{p}", "1", "0", LoadPut, piece)
+			target.load("{p}", "1", "0", restores.LoadPut, piece)
 		}
-		if killedAt == len(pieces) && bytes.Contains(target.contents(), []byte(loadingPrefix)) {
+		if killedAt == len(pieces) && bytes.Contains(target.contents(), []byte(layout.LoadingPrefix)) {
 			t.Error("a finished restore has left its loading list")
 		}
 		if target.words("HS.ERASE", "{p}"); bytes.Contains(target.contents(), []byte("secret")) {
@@ -107,8 +110,8 @@ func TestALoadRevivesNoErasedReply(t *testing.T) {
 	source.words("SET", "{p}address", "secret")
 	source.write(order)
 	source.words("HS.ERASE", "{p}")
-	for _, w := range Loadable(slices.Concat(unpurged, source.contents()), nil, source.env.NowMillis).Writes {
-		target.load("{p}", "1", fmt.Sprint(2*source.env.NowMillis), LoadPut, store.AppendPut(nil, w))
+	for _, w := range restores.Loadable(slices.Concat(unpurged, source.contents()), nil, source.env.NowMillis).Writes {
+		target.load("{p}", "1", fmt.Sprint(2*source.env.NowMillis), restores.LoadPut, store.AppendPut(nil, w))
 	}
 	if target.expect(order, "-ERASED …"); bytes.Contains(target.contents(), []byte("secret")) {
 		t.Error("the reply has been stored")
@@ -118,8 +121,8 @@ func TestALoadRevivesNoErasedReply(t *testing.T) {
 func TestALoadThatAddsOverwritesNothing(t *testing.T) {
 	source, target := newHome(t), newHome(t)
 	source.words("SET", "{p}cart", "old")
-	for _, want := range []string{"+OK", "-" + LoadExistsCode} {
-		if reply := target.load("{p}", "1", "0", LoadAdd, source.loadable()[0]); !strings.HasPrefix(reply, want) {
+	for _, want := range []string{"+OK", "-" + engine.ExistsCode} {
+		if reply := target.load("{p}", "1", "0", restores.LoadAdd, source.loadable()[0]); !strings.HasPrefix(reply, want) {
 			t.Errorf("the load gives %q, not %q", reply, want)
 		}
 	}
@@ -127,7 +130,7 @@ func TestALoadThatAddsOverwritesNothing(t *testing.T) {
 
 func TestNoPartitionPassesForAReservedOne(t *testing.T) {
 	for name, key := range map[string]string{"": "stray", "a}": "a}stray"} {
-		if env := (Env{Partition: []byte(name)}); env.holds([]byte(key)) {
+		if env := (engine.Env{Partition: []byte(name)}); env.Holds([]byte(key)) {
 			t.Errorf("a script or a load in partition %q may write %q", name, key)
 		}
 	}
@@ -143,8 +146,8 @@ func FuzzLoad(f *testing.F) {
 	var writes []store.Write
 	for w := range store.Writes(source.contents()) {
 		if w.Space != store.Members || binary.BigEndian.Uint64(w.Key) != 0 {
-			if _, id := Owner(w.Slot, w.Space, w.Key); id == 0 {
-				w.Key = AppendRecordKey(nil, append([]byte("{p}"), w.Key[hashBytes:]...))
+			if _, id := layout.Owner(w.Slot, w.Space, w.Key); id == 0 {
+				w.Key = layout.AppendRecordKey(nil, append([]byte("{p}"), w.Key[layout.HashBytes:]...))
 			}
 			if writes = append(writes, w); len(w.Value) > 100 || w.Space != store.Members {
 				f.Add(uint(len(writes)-1), uint(12), []byte{0xff})
@@ -166,7 +169,7 @@ func FuzzLoad(f *testing.F) {
 			effects = store.AppendPut(effects, w)
 		}
 		h := newHome(t)
-		h.load("{p}", "1", "0", LoadPut, effects)
+		h.load("{p}", "1", "0", restores.LoadPut, effects)
 		for _, command := range p.Commands {
 			h.write(&Program{Commands: [][][]byte{command}})
 		}
@@ -183,25 +186,25 @@ func TestALoadTakesOnlyItsPartitionsRecords(t *testing.T) {
 	put := func(space store.Space, key []byte, value string) []byte {
 		return slices.Concat(own, store.AppendPut(nil, store.Write{Slot: target.slot, Space: space, Key: key, Value: []byte(value)}))
 	}
-	record := string((&record{kind: stringKind, version: 1}).append(nil))
+	record := string((&layout.Record{Kind: layout.StringKind, Version: 1}).Append(nil))
 	for name, effects := range map[string][]byte{
 		"cut short":          own[:len(own)-1],
-		"another's key":      put(store.Records, AppendRecordKey(nil, []byte("{q}k")), record),
+		"another's key":      put(store.Records, layout.AppendRecordKey(nil, []byte("{q}k")), record),
 		"no key":             put(store.Records, nil, record),
-		"no record":          put(store.Records, AppendRecordKey(nil, []byte("{p}k")), "x"),
+		"no record":          put(store.Records, layout.AppendRecordKey(nil, []byte("{p}k")), "x"),
 		"a lost member":      put(store.Members, []byte("12345678p"), lostValue),
 		"a header":           put(store.Headers, []byte("p"), "x"),
-		"a deadline":         put(store.Members, appendDeadlineKey(nil, 1, []byte("{p}k")), ""),
-		"another's erasure":  put(store.Members, appendTombstoneKey(nil, []byte("q")), "1"),
-		"another's ONCE id":  put(store.Outcomes, appendField(nil, []byte("q")), record),
-		"a malformed result": put(store.Outcomes, appendField(nil, []byte("p")), ""),
+		"a deadline":         put(store.Members, layout.AppendDeadlineKey(nil, 1, []byte("{p}k")), ""),
+		"another's erasure":  put(store.Members, layout.AppendTombstoneKey(nil, []byte("q")), "1"),
+		"another's ONCE id":  put(store.Outcomes, layout.AppendField(nil, []byte("q")), record),
+		"a malformed result": put(store.Outcomes, layout.AppendField(nil, []byte("p")), ""),
 	} {
-		if reply := target.load("{p}", "1", "0", LoadPut, effects); !strings.HasPrefix(reply, "-ERR HS.LOAD") || len(target.effects) > 0 {
+		if reply := target.load("{p}", "1", "0", restores.LoadPut, effects); !strings.HasPrefix(reply, "-ERR HS.LOAD") || len(target.effects) > 0 {
 			t.Errorf("%s: the load gives %q, with %d bytes of effects", name, reply, len(target.effects))
 		}
 	}
 	target.words("HS.ERASE", "{p}")
-	if reply := target.load("{p}", "1", "0", LoadPut, own); !strings.HasPrefix(reply, "-"+LoadErasedCode) {
+	if reply := target.load("{p}", "1", "0", restores.LoadPut, own); !strings.HasPrefix(reply, "-"+engine.ErasedCode) {
 		t.Errorf("after an erasure, a load gives %q", reply)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/homestead-db/homestead/internal/data/engine"
 	"github.com/homestead-db/homestead/internal/storage/store"
 )
 
@@ -45,7 +46,7 @@ func TestALostFieldOfALargeHashIsAnError(t *testing.T) {
 	}
 	h.shard.Excuse(all.Misfits())
 	for _, text := range []string{"hget cart field", "hgetall cart", "hset cart field new", "hdel cart field"} {
-		h.check(text, "-"+string(errDamaged))
+		h.check(text, "-"+string(engine.ErrDamaged))
 	}
 	h.check("hget cart m7", "$1 7")
 	h.check("del cart", ":1")
@@ -79,11 +80,11 @@ func TestACollectionThatLacksMembersReadsAsDamaged(t *testing.T) {
 			h.fill(fill, "k", 1000)
 			h.dropEntries(stride)
 			for text := range strings.SplitSeq(c.whole, ";") {
-				h.check(text, "-"+string(errDamaged))
+				h.check(text, "-"+string(engine.ErrDamaged))
 			}
 			for _, text := range strings.FieldsFunc(c.partial, func(r rune) bool { return r == ';' }) {
 				if h.do(text); stride == 1 { // it may do with what is left, if anything is
-					h.check(text, "-"+string(errDamaged))
+					h.check(text, "-"+string(engine.ErrDamaged))
 				}
 			}
 			h.check("del k", ":1")

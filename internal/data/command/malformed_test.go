@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/homestead-db/homestead/internal/base/resp"
+	"github.com/homestead-db/homestead/internal/data/restores"
 	"github.com/homestead-db/homestead/internal/storage/store"
 )
 
@@ -35,7 +36,7 @@ func TestNoLoadedRecordEndsTheProcess(t *testing.T) {
 			default:
 				source.fill(kind, "{p}k", size)
 			}
-			writes := Loadable(source.contents(), nil, 0).Writes
+			writes := restores.Loadable(source.contents(), nil, 0).Writes
 			for seed := range uint64(250) {
 				random, h := rand.New(rand.NewPCG(seed, 0)), newHome(t)
 				var effects []byte
@@ -47,7 +48,7 @@ func TestNoLoadedRecordEndsTheProcess(t *testing.T) {
 					}
 					effects = store.AppendPut(effects, w)
 				}
-				h.load("p", "1", "0", LoadPut, effects)
+				h.load("p", "1", "0", restores.LoadPut, effects)
 				for text := range strings.SplitSeq(strings.ReplaceAll("dump K; copy K {p}c; memory usage K;"+use+"; rename K {p}r; del {p}r", "K", "{p}k"), ";") {
 					reply := h.write(program(Single, text))
 					if _, size, _ := resp.ParseReply(reply); size != len(reply) {

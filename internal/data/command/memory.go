@@ -1,5 +1,10 @@
 package command
 
+import (
+	"github.com/homestead-db/homestead/internal/data/engine"
+	"github.com/homestead-db/homestead/internal/data/layout"
+)
+
 var memoryArities = map[string]int{"usage": -3, "help": 2}
 
 // memory is MEMORY USAGE. It gives the bytes that one replica stores for a key, before compression.
@@ -11,9 +16,9 @@ func memory(r *Runner, args [][]byte) error {
 		return err
 	case sub == "help":
 		return r.help()
-	case len(args) == 5 && is(args[3], "samples"):
+	case len(args) == 5 && engine.Is(args[3], "samples"):
 		var ok bool
-		if samples, ok = parseInt(args[4]); !ok {
+		if samples, ok = engine.ParseInt(args[4]); !ok {
 			return errNotInteger
 		} else if samples < 0 {
 			return errSyntax
@@ -21,33 +26,10 @@ func memory(r *Runner, args [][]byte) error {
 	case len(args) != 3:
 		return errSyntax
 	}
-	o := r.open(args[2])
-	if !o.exists {
+	o := r.Open(args[2])
+	if !o.Exists {
 		return r.null()
 	}
-	r.value = o.append(r.value[:0])
-	return r.count(hashBytes + len(o.key) + len(r.value) + o.spreadBytes(samples))
-}
-
-// spreadBytes estimates what a value has outside its record, from some of its members, or from all if that is zero.
-func (o *object) spreadBytes(samples int64) int {
-	if !o.spread() {
-		return 0
-	} else if o.kind == stringKind {
-		return o.count
-	}
-	var seen, bytes int64
-	for e := range o.all {
-		size := int64(len(e.name) + len(e.value) + 2)
-		if o.kind.ordered() {
-			bytes += size
-		}
-		if !o.kind.hasEnds() { // a sorted set has each member in a bucket as well
-			bytes += size + idBytes + 1 + hashBytes
-		}
-		if seen++; seen == samples {
-			break
-		}
-	}
-	return int(float64(bytes) / float64(max(seen, 1)) * float64(o.treeCount()))
+	r.ValueBuffer = o.Append(r.ValueBuffer[:0])
+	return r.count(layout.HashBytes + len(o.Key) + len(r.ValueBuffer) + o.SpreadBytes(samples))
 }

@@ -5,35 +5,14 @@ import (
 	"math"
 	"math/big"
 	"strconv"
-)
 
-// parseInt reads an integer as Valkey does: only in the form in which it would
-// print one.
-func parseInt(b []byte) (int64, bool) {
-	negative := len(b) > 1 && b[0] == '-'
-	if negative {
-		b = b[1:]
-	}
-	if len(b) == 0 || len(b) > 19 || b[0] == '0' && (negative || len(b) > 1) {
-		return 0, false
-	}
-	var n uint64
-	for _, digit := range b {
-		if digit < '0' || digit > '9' {
-			return 0, false
-		}
-		n = n*10 + uint64(digit-'0')
-	}
-	if negative {
-		return -int64(n), n <= -math.MinInt64
-	}
-	return int64(n), n <= math.MaxInt64
-}
+	"github.com/homestead-db/homestead/internal/data/engine"
+)
 
 // parseInts reads the two ends of a range.
 func parseInts(a, b []byte) (start, stop int64, err error) {
-	start, startOK := parseInt(a)
-	stop, stopOK := parseInt(b)
+	start, startOK := engine.ParseInt(a)
+	stop, stopOK := engine.ParseInt(b)
 	if !startOK || !stopOK {
 		return 0, 0, errNotInteger
 	}
@@ -43,7 +22,7 @@ func parseInts(a, b []byte) (start, stop int64, err error) {
 // parseAtLeast reads an integer, and fails with problem if it is not one or is
 // below least.
 func parseAtLeast(b []byte, least int64, problem error) (int, error) {
-	n, ok := parseInt(b)
+	n, ok := engine.ParseInt(b)
 	if !ok || n < least {
 		return 0, problem
 	}
@@ -65,7 +44,7 @@ func parsePopCount(args [][]byte) (n int, counted bool, err error) {
 
 // parseSigned reads an integer whose sign is a flag, so it must be negatable.
 func parseSigned(b []byte) (int, error) {
-	n, ok := parseInt(b)
+	n, ok := engine.ParseInt(b)
 	switch {
 	case !ok:
 		return 0, errNotInteger
@@ -84,7 +63,7 @@ func addInts(a, b int64) (int64, bool) {
 // parseBound reads a decimal number or an infinity. Numbers out of range become
 // infinite or zero.
 func parseBound(b []byte) (float64, bool) {
-	if n, ok := parseInt(b); ok {
+	if n, ok := engine.ParseInt(b); ok {
 		return float64(n), true
 	}
 	if bytes.ContainsAny(b, "_xX") {
@@ -104,33 +83,6 @@ func parseDouble(b []byte) (float64, bool) {
 		ok = !bytes.ContainsAny(b, "123456789")
 	}
 	return f, ok
-}
-
-// appendDouble prints a score as Valkey does: the shortest digits that read
-// back, with an exponent only if many zeros would be needed.
-func appendDouble(b []byte, f float64) []byte {
-	switch {
-	case math.IsInf(f, 1):
-		return append(b, "inf"...)
-	case math.IsInf(f, -1):
-		return append(b, "-inf"...)
-	case f == 0 && math.Signbit(f):
-		return append(b, "-0"...)
-	case f == math.Trunc(f) && math.Abs(f) <= 1<<62:
-		return strconv.AppendInt(b, int64(f), 10)
-	}
-	scientific := strconv.AppendFloat(make([]byte, 0, 32), math.Abs(f), 'e', -1, 64)
-	e := bytes.IndexByte(scientific, 'e')
-	exponent, _ := strconv.Atoi(string(scientific[e+1:]))
-	digits := max(e-1, 1)
-	zeros := exponent + 1 - digits // negative: that many decimal places
-	if -7 < zeros && zeros < 8 || zeros < 0 && -4 < exponent && exponent < 4 {
-		return strconv.AppendFloat(b, f, 'f', -1, 64)
-	}
-	if f < 0 {
-		b = append(b, '-')
-	}
-	return strconv.AppendInt(append(b, scientific[:e+2]...), int64(max(exponent, -exponent)), 10)
 }
 
 // INCRBYFLOAT computes in C's long double, which is why it adds 0.1 and 0.2 to
@@ -166,7 +118,7 @@ func parseExtended(b []byte) (*big.Float, bool) {
 // since a short command can have thousands of them converted.
 func (r *Runner) parseStoredExtended(number []byte, present bool) (*big.Float, bool) {
 	const digitsPerStep = 32
-	if r.stepsLeft -= min(len(number), extendedMaxText) / digitsPerStep; !r.step() {
+	if r.StepsLeft -= min(len(number), extendedMaxText) / digitsPerStep; !r.Step() {
 		return nil, false
 	}
 	return parseExtended(orZero(number, present))

@@ -6,17 +6,10 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/homestead-db/homestead/internal/data/engine"
 	"github.com/homestead-db/homestead/internal/storage/once"
 	"github.com/homestead-db/homestead/internal/storage/store"
 )
-
-// outcomeKey is valid until the next use of r.key.
-func (r *Runner) outcomeKey(id []byte) []byte {
-	r.key = appendOutcomeKey(r.key[:0], r.env.Partition, id)
-	return r.key
-}
-
-func appendOutcomeKey(b, name, id []byte) []byte { return append(appendField(b, name), id...) }
 
 // A twin is the reply in the other protocol. It stays empty until the two may differ.
 type twin struct {
@@ -32,20 +25,20 @@ func (t *twin) upTo(reply []byte) []byte { return append(t.out, reply[t.copied:]
 func (r *Runner) runOnce(p *Program) {
 	start := r.savepoint()
 	digest := r.digest(p)
-	stored, found := r.tx.Get(store.Outcomes, r.outcomeKey(p.Once))
+	stored, found := r.Store.Get(store.Outcomes, r.OutcomeKey(p.Once))
 	first, ok := once.Parse(stored)
-	r.touch(stored)
-	switch r.report.Remembered = found; {
-	case r.report.Expensive:
+	r.Touch(stored)
+	switch r.Report.Remembered = found; {
+	case r.Report.Expensive:
 	case !found && slices.ContainsFunc(p.Successors, r.hasOutcome):
 		r.fail(start, errOvertaken)
-	case !found && r.writable:
+	case !found && r.Writable:
 		r.runFirst(p, start, digest)
 	case !found:
-		r.report.Overdue = true
+		r.Report.Overdue = true
 	case !ok:
-		r.fail(start, errDamaged)
-	case first.Erased(r.erasedUpTo()):
+		r.fail(start, engine.ErrDamaged)
+	case first.Erased(r.ErasedUpTo()):
 		r.out = append(r.out, once.ErasedReply...)
 	case first.Digest^digest > sealMask:
 		r.fail(start, errOnceMismatch)
@@ -59,7 +52,7 @@ func (r *Runner) runOnce(p *Program) {
 }
 
 func (r *Runner) hasOutcome(id []byte) bool {
-	_, found := r.tx.Get(store.Outcomes, r.outcomeKey(id))
+	_, found := r.Store.Get(store.Outcomes, r.OutcomeKey(id))
 	return found
 }
 
@@ -67,31 +60,31 @@ func (r *Runner) hasOutcome(id []byte) bool {
 // run builds both replies. A second run could not be trusted to do the same: see sampleBucket.
 func (r *Runner) runFirst(p *Program, start savepoint, digest uint64) {
 	r.twin, r.remembering = twin{wanted: true, copied: start.out}, true
-	if r.runProgram(p); r.lapsed {
+	if r.runProgram(p); r.loader.Lapsed {
 		return
 	} else if r.undeclared {
 		seal, _ := p.seal()
 		digest ^= seal
 	}
-	first := once.Outcome{Digest: digest, Deadline: once.Deadline(r.erasedUpTo(), r.latest())}
+	first := once.Outcome{Digest: digest, Deadline: once.Deadline(r.ErasedUpTo(), r.Latest())}
 	if r.lacksRoomForOutcome(len(r.out) - start.out) {
-		r.fail(start, r.errFull())
+		r.fail(start, r.ErrFull())
 		return
 	}
-	r.report.Remembered = true
+	r.Report.Remembered = true
 	if first.RESP2 = r.out[start.out:]; len(r.twin.out) > 0 {
 		first.RESP3 = r.twin.upTo(r.out)
 	}
 	if p.RESP3 && len(first.RESP3) > 0 {
 		first.RESP2, first.RESP3 = first.RESP3, first.RESP2
 	}
-	r.value = first.Append(r.value[:0])
-	r.put(store.Outcomes, r.outcomeKey(p.Once), r.value)
+	r.ValueBuffer = first.Append(r.ValueBuffer[:0])
+	r.Put(store.Outcomes, r.OutcomeKey(p.Once), r.ValueBuffer)
 
-	if r.refusal != nil { // a refusal is an outcome too
-		r.fail(start, r.refusal)
+	if r.Refusal != nil { // a refusal is an outcome too
+		r.fail(start, r.Refusal)
 		first.RESP2, first.RESP3 = r.out[start.out:], nil
-		r.tx.Put(store.Outcomes, r.outcomeKey(p.Once), first.Append(nil))
+		r.Store.Put(store.Outcomes, r.OutcomeKey(p.Once), first.Append(nil))
 	}
 }
 
@@ -100,7 +93,7 @@ func (r *Runner) runFirst(p *Program, start savepoint, digest uint64) {
 const (
 	sealMask = 1<<24 - 1
 
-	errSealed replyError = "NOPERM These commands have already run under this ONCE id, for another user, and used keys that they do not declare"
+	errSealed engine.Error = "NOPERM These commands have already run under this ONCE id, for another user, and used keys that they do not declare"
 )
 
 // IsSealed reports whether a reply stands in the place of one that is another user's.
@@ -138,11 +131,11 @@ func (r *Runner) digest(p *Program) uint64 {
 	const copiedBytes = 128 // a longer word is hashed where it lies
 	var d xxhash.Digest
 	d.Reset()
-	b := r.value[:0]
+	b := r.ValueBuffer[:0]
 	for _, args := range p.Commands {
 		b = binary.AppendUvarint(b, uint64(len(args)))
 		for i := range args {
-			arg := asSent(args, i) // a repeat is one even if its user's patterns have changed
+			arg := AsSent(args, i) // a repeat is one even if its user's patterns have changed
 			if b = binary.AppendUvarint(b, uint64(len(arg))); i > 0 && len(arg) > copiedBytes {
 				_, _ = d.Write(b) // never fails
 				_, _ = d.Write(arg)
@@ -155,7 +148,7 @@ func (r *Runner) digest(p *Program) uint64 {
 			}
 		}
 	}
-	r.value = b
+	r.ValueBuffer = b
 	_, _ = d.Write(b)
 	return d.Sum64()
 }

@@ -5,13 +5,14 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/homestead-db/homestead/internal/data/engine"
 	"github.com/homestead-db/homestead/internal/storage/store"
 )
 
 func TestOnceRemovesTheMembersThatItReturnsWhileItsSlotChanges(t *testing.T) {
 	h := newHome(t)
 	h.fill("sadd", "s", 10_000)
-	h.do("set long " + strings.Repeat("v", 2*briefBytes))
+	h.do("set long " + strings.Repeat("v", 2*engine.BriefBytes))
 	p := withID("id", "spop s 100; get long")
 
 	// The long reply is asked for in mid-run, which is when another write is applied.
@@ -40,7 +41,7 @@ func TestOnceRemovesTheMembersThatItReturnsWhileItsSlotChanges(t *testing.T) {
 }
 
 func TestOnceLeavesAProgramAllItsSteps(t *testing.T) {
-	newHome(t).expect(withID("id", "get missing"+strings.Repeat("; exists k", MaxHomeSteps*3/4)), "*…")
+	newHome(t).expect(withID("id", "get missing"+strings.Repeat("; exists k", engine.MaxHomeSteps*3/4)), "*…")
 }
 
 func TestOnceStoresWhatEachProtocolWouldHaveGot(t *testing.T) {

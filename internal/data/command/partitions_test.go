@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/homestead-db/homestead/internal/base/partition"
+	"github.com/homestead-db/homestead/internal/data/layout"
 	"github.com/homestead-db/homestead/internal/storage/store"
 )
 
@@ -42,7 +43,7 @@ func (h *home) scanPartition(options string) (keys []string) {
 
 func TestAPartitionIsScannedAndErasedApartFromItsNeighbour(t *testing.T) {
 	h, other := newHome(t), neighbour
-	if partition.Slot([]byte(other)) != h.slot || groupOf([]byte(other)) != groupOf([]byte("p")) {
+	if partition.Slot([]byte(other)) != h.slot || layout.GroupOf([]byte(other)) != layout.GroupOf([]byte("p")) {
 		t.Fatal("the two are stored apart")
 	}
 	others, own := h.populate(other), h.populate("p")
@@ -112,8 +113,8 @@ func TestAHugePartitionIsErasedInSteps(t *testing.T) {
 	}
 	h.shard.Begin(&h.tx, h.slot)
 	h.tx.Scan(store.Members, nil, nil, func(key, value []byte) bool {
-		owner, _ := Owner(h.slot, store.Members, key)
-		if name, at, ok := Erasure(h.slot, store.Members, key, value); !ok || string(name) != "p" || string(owner) != "p" || at != h.env.NowMillis+1 {
+		owner, _ := layout.Owner(h.slot, store.Members, key)
+		if name, at, ok := layout.Erasure(h.slot, store.Members, key, value); !ok || string(name) != "p" || string(owner) != "p" || at != h.env.NowMillis+1 {
 			t.Errorf("the tombstone is of %q or %q, at %d", name, owner, at)
 		}
 		return true

@@ -5,8 +5,11 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/homestead-db/homestead/internal/base/glob"
 	"github.com/homestead-db/homestead/internal/base/partition"
+	"github.com/homestead-db/homestead/internal/data/engine"
 	"github.com/homestead-db/homestead/internal/data/event"
+	"github.com/homestead-db/homestead/internal/data/layout"
 	"github.com/homestead-db/homestead/internal/data/script"
 )
 
@@ -14,10 +17,10 @@ import (
 type KeyPatterns [][]byte
 
 const (
-	errScanOutsidePatterns replyError = "NOPERM This user is held to patterns of keys, so a scan needs MATCH with one of them, or with a longer prefix"
-	errAllKeys             replyError = "NOPERM This user is held to patterns of keys, and this would count all keys"
-	errMovesOthers         replyError = "NOPERM This user is held to patterns of keys, and HS.MOVE moves all of a partition's"
-	errWholePartition      replyError = "NOPERM This user is held to patterns of keys, and HS.ERASE deletes all of a partition's"
+	errScanOutsidePatterns engine.Error = "NOPERM This user is held to patterns of keys, so a scan needs MATCH with one of them, or with a longer prefix"
+	errAllKeys             engine.Error = "NOPERM This user is held to patterns of keys, and this would count all keys"
+	errMovesOthers         engine.Error = "NOPERM This user is held to patterns of keys, and HS.MOVE moves all of a partition's"
+	errWholePartition      engine.Error = "NOPERM This user is held to patterns of keys, and HS.ERASE deletes all of a partition's"
 )
 
 // Allow reports whether a key matches. The streams of feeds and of failed sends tell of other keys,
@@ -27,8 +30,8 @@ func (p KeyPatterns) Allow(key []byte) bool {
 	if bytes.HasPrefix(key, []byte("feed:{")) || bytes.HasPrefix(key, []byte(event.ErrorsKey)) {
 		prefix = key[:bytes.IndexByte(key, ':')+1]
 	}
-	return p == nil || len(key) <= MaxKeyBytes && slices.ContainsFunc(p, func(pattern []byte) bool {
-		return bytes.HasPrefix(pattern, prefix) && Matches(pattern, key)
+	return p == nil || len(key) <= engine.MaxKeyBytes && slices.ContainsFunc(p, func(pattern []byte) bool {
+		return bytes.HasPrefix(pattern, prefix) && glob.Match(pattern, key)
 	})
 }
 
@@ -52,7 +55,7 @@ func (p KeyPatterns) CheckCount() error {
 func (p KeyPatterns) holdPartitionOf(key []byte) bool {
 	tag := slices.Concat([]byte("{"), partition.Of(key), []byte("}"))
 	return p.Allow(partition.Of(key)) && slices.ContainsFunc(p, func(pattern []byte) bool {
-		return bytes.HasPrefix(pattern, []byte("*")) && bytes.HasSuffix(pattern, []byte("*")) && Matches(pattern, tag)
+		return bytes.HasPrefix(pattern, []byte("*")) && bytes.HasSuffix(pattern, []byte("*")) && glob.Match(pattern, tag)
 	})
 }
 
@@ -66,7 +69,7 @@ func (p KeyPatterns) BindScan(args [][]byte) {
 }
 
 func isScanPattern(args [][]byte, i int) bool {
-	return i > 2 && is(args[i-1], "match") && (i%2 == 1 && is(args[0], "scan") || i%2 == 0 && is(args[0], "hs.scan"))
+	return i > 2 && engine.Is(args[i-1], "match") && (i%2 == 1 && engine.Is(args[0], "scan") || i%2 == 0 && engine.Is(args[0], "hs.scan"))
 }
 
 // nameMark begins a pattern that matches nothing.
@@ -87,14 +90,14 @@ const signedMark = "\x00user"
 func Sign(user string, args [][]byte) {
 	for i := range args {
 		if namesUser(args, i) {
-			args[i] = append(appendField([]byte(signedMark), []byte(nameMark+user)), args[i]...)
+			args[i] = append(layout.AppendField([]byte(signedMark), []byte(nameMark+user)), args[i]...)
 		}
 	}
 }
 
 // namesUser reports whether a word of a command may be bound or signed.
 func namesUser(args [][]byte, i int) bool {
-	return i == 1 && (is(args[0], "eval") || is(args[0], "eval_ro")) || isScanPattern(args, i)
+	return i == 1 && (engine.Is(args[0], "eval") || engine.Is(args[0], "eval_ro")) || isScanPattern(args, i)
 }
 
 func cutSignature(word []byte) (name, rest []byte) {
@@ -102,7 +105,7 @@ func cutSignature(word []byte) (name, rest []byte) {
 	if length, size := binary.Uvarint(rest); !signed || size <= 0 || length > uint64(len(rest)-size) {
 		return nil, word
 	}
-	return cutField(rest)
+	return layout.CutField(rest)
 }
 
 // Check returns the error for a command of the right arity that reaches beyond the patterns. It cannot
@@ -120,7 +123,7 @@ func (p KeyPatterns) Check(spec *Spec, args [][]byte) error {
 			return errMovesOthers
 		}
 	case "scan", "hs.scan":
-		options, err := parseScanOptions(args[-spec.Arity:], noKind)
+		options, err := parseScanOptions(args[-spec.Arity:], layout.NoKind)
 		if err == nil && (!options.patterned || options.allowed != nil || !p.Cover(options.pattern)) {
 			return errScanOutsidePatterns
 		}
@@ -128,7 +131,7 @@ func (p KeyPatterns) Check(spec *Spec, args [][]byte) error {
 	}
 	for _, key := range spec.Keys(args, make([][]byte, 0, 4)) {
 		if !p.Allow(key) {
-			return replyError("NOPERM No permissions to access the key '" + quote(key) + "'")
+			return engine.Error("NOPERM No permissions to access the key '" + engine.Quote(key) + "'")
 		}
 	}
 	return nil
@@ -171,10 +174,10 @@ func cutPatterns(word []byte) ([]byte, KeyPatterns) {
 	return word, nil
 }
 
-// asSent returns a word of a command as its client gave it. A packed script begins as a bound one does.
-func asSent(args [][]byte, i int) []byte {
+// AsSent returns a word of a command as its client gave it. A packed script begins as a bound one does.
+func AsSent(args [][]byte, i int) []byte {
 	word := args[i]
-	if len(word) > 0 && word[0] == boundMark[0] && (i == 1 || i == 2 && IsSend(args)) && (is(args[i-1], "eval") || is(args[i-1], "eval_ro")) {
+	if len(word) > 0 && word[0] == boundMark[0] && (i == 1 || i == 2 && IsSend(args)) && (engine.Is(args[i-1], "eval") || engine.Is(args[i-1], "eval_ro")) {
 		word, _ = Unbind(word)
 	} else if isScanPattern(args, i) {
 		word, _ = cutPatterns(word)

@@ -1,10 +1,8 @@
 package command
 
 import (
-	"bytes"
-
 	"github.com/homestead-db/homestead/internal/base/resp"
-	"github.com/homestead-db/homestead/internal/storage/store"
+	"github.com/homestead-db/homestead/internal/data/engine"
 )
 
 // A plain read is a command that reads one key, whose record has been looked up already. It runs the
@@ -17,30 +15,19 @@ func (s *Spec) Plain(words int) bool {
 
 // RunPlain appends the reply of a command that is Plain, given what is stored under its key, or
 // nil. If it reports false, the command has to be run in a transaction.
-func (r *Runner) RunPlain(spec *Spec, args [][]byte, stored []byte, env *Env, resp3 bool, reply []byte) (_ []byte, ok bool) {
+func (r *Runner) RunPlain(spec *Spec, args [][]byte, stored []byte, env *engine.Env, resp3 bool, reply []byte) (_ []byte, ok bool) {
 	r.run = run{}
-	r.env, r.command, r.out, r.outStart, r.resp3 = *env, spec, reply, len(reply), resp3
-	r.plainKey, r.plainRecord, r.env.Confined = args[1], stored, false // find allows only that key
-	r.env.Brevity, r.stepsLeft, r.replyLimit = Brief, Brief.steps, Brief.bytes
+	r.Reset()
+	r.Env, r.command, r.out, r.outStart, r.resp3 = *env, spec, reply, len(reply), resp3
+	r.PlainKey, r.PlainRecord, r.Env.Confined = args[1], stored, false // find allows only that key
+	r.Env.Brevity, r.StepsLeft, r.ReplyLimit = engine.Brief, engine.Brief.Steps, engine.Brief.Bytes
 	if err := r.handle(spec, args); err != nil {
 		r.out = resp.AppendError(r.out[:r.outStart], err.Error())
 	}
-	if ok = r.refusal == nil && !r.report.Overdue && !r.report.Undated; ok {
+	if ok = r.Refusal == nil && !r.Report.Overdue && !r.Report.Undated; ok {
 		reply = r.out
 	}
-	r.abandonObjects()
-	r.out, r.plainKey, r.plainRecord = nil, nil, nil
+	r.AbandonObjects()
+	r.out, r.PlainKey, r.PlainRecord = nil, nil, nil
 	return reply, ok
-}
-
-// find returns what is stored under an object's key.
-func (r *Runner) find(o *object) (stored []byte, space store.Space, found bool) {
-	if r.tx != nil {
-		o.storeKey = AppendRecordKey(o.storeKey, o.key)
-		return r.tx.Find(o.storeKey)
-	}
-	if stored = r.plainRecord; !bytes.Equal(o.key, r.plainKey) || len(stored) > 0 && stored[0]&spreadFlag != 0 {
-		r.refuse(errTooManySteps)
-	}
-	return stored, store.Records, stored != nil
 }

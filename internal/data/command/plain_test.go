@@ -7,6 +7,8 @@ import (
 
 	"github.com/homestead-db/homestead/internal/base/partition"
 	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/data/engine"
+	"github.com/homestead-db/homestead/internal/data/layout"
 	"github.com/homestead-db/homestead/internal/storage/store"
 )
 
@@ -21,24 +23,24 @@ func TestPlainReadsAgreeWithTransactions(t *testing.T) {
 		tx      store.Tx
 		pending = shard.NewPending()
 		slot    = partition.Slot([]byte("p"))
-		long    = strings.Repeat("x", 2*chunkBytes)
+		long    = strings.Repeat("x", 2*engine.ChunkBytes)
 	)
 	for i, write := range []string{
 		"SET {p}string 12", "SET {p}long " + long, "SET {p}spread " + long, "APPEND {p}spread 1", "SET {p}fleeting 1 PX 5000", "SET {p}overdue 1 PX 5",
 		"HSET {p}hash 0 1 1 2", "HSET {p}spreadhash 0 " + long, "SADD {p}set 0 1", "RPUSH {p}list 0 1", "ZADD {p}zset 0 0 1 1",
 	} {
 		pending.Begin(&tx, slot)
-		runner.Run(&Program{Commands: [][][]byte{bytes.Fields([]byte(write))}}, &tx, Env{NowMillis: 1, Seed: uint64(i)}, nil)
+		runner.Run(&Program{Commands: [][][]byte{bytes.Fields([]byte(write))}}, &tx, engine.Env{NowMillis: 1, Seed: uint64(i)}, nil)
 		if effects := pending.Commit(&tx, uint64(i+1), nil); tx.End() != nil || shard.Apply(effects) != nil {
 			t.Fatal(write)
 		}
 		pending.Release(uint64(i + 1))
 	}
-	env := Env{NowMillis: 1000, Seed: 7}
+	env := engine.Env{NowMillis: 1000, Seed: 7}
 	for _, name := range strings.Fields("missing string long spread fleeting overdue hash spreadhash set list zset") {
 		key := []byte("{p}" + name)
 		var glances store.Glances
-		glances.Add(shard, slot, []byte("p"), AppendRecordKey(nil, key), true)
+		glances.Add(shard, slot, []byte("p"), layout.AppendRecordKey(nil, key), true)
 		if glances.Take(nil); !glances.All[0].Known {
 			t.Fatalf("%s is not known", key)
 		}

@@ -1,6 +1,10 @@
 package command
 
-import "github.com/homestead-db/homestead/internal/base/resp"
+import (
+	"github.com/homestead-db/homestead/internal/base/resp"
+	"github.com/homestead-db/homestead/internal/data/engine"
+	"github.com/homestead-db/homestead/internal/data/layout"
+)
 
 // The methods here append to the reply. Those that can be a command's whole
 // reply return a nil error, so that a handler can end with them.
@@ -76,12 +80,12 @@ func (r *Runner) addBulk(b []byte) {
 
 // makeRoom precedes one of any number of elements, and reports whether the limit and the budget allow it.
 func (r *Runner) makeRoom(bytes int) bool {
-	if len(r.out)-r.outStart+bytes > r.replyLimit {
-		r.exceed(errReplyTooLarge)
+	if len(r.out)-r.outStart+bytes > r.ReplyLimit {
+		r.Exceed(engine.ErrReplyTooLarge)
 		return false
 	}
 	needed := len(r.out) + bytes + bulkMarginBytes
-	return needed <= cap(r.out) || needed <= briefBytes || r.growReply(needed)
+	return needed <= cap(r.out) || needed <= engine.BriefBytes || r.growReply(needed)
 }
 
 // bulkMarginBytes cover a string's framing, and the small things that follow it.
@@ -89,20 +93,20 @@ const bulkMarginBytes = 256
 
 // growReply doubles a large reply's buffer, where append would copy it five times over.
 func (r *Runner) growReply(needed int) (grown bool) {
-	size := max(needed, min(2*cap(r.out), r.outStart+r.replyLimit+bulkMarginBytes))
+	size := max(needed, min(2*cap(r.out), r.outStart+r.ReplyLimit+bulkMarginBytes))
 	if r.afford(size) {
 		r.out = append(make([]byte, 0, size), r.out...)
 	}
-	return r.refusal == nil
+	return r.Refusal == nil
 }
 
 // afford charges the budget for a reply's buffer and a script's heap, and reports whether the program may go on.
 func (r *Runner) afford(replyBytes int) bool {
-	if r.env.Afford != nil && r.refusal == nil && !r.env.Afford(replyBytes+r.scriptBytes) {
-		r.report.Unaffordable = true
-		r.refuse(errReplyTooLarge)
+	if r.Env.Afford != nil && r.Refusal == nil && !r.Env.Afford(replyBytes+r.scriptBytes) {
+		r.Report.Unaffordable = true
+		r.Refuse(engine.ErrReplyTooLarge)
 	}
-	return r.refusal == nil
+	return r.Refusal == nil
 }
 
 func (r *Runner) addOptional(b []byte, present bool) {
@@ -114,7 +118,7 @@ func (r *Runner) addOptional(b []byte, present bool) {
 }
 
 func (r *Runner) addDouble(f float64) {
-	digits := appendDouble(r.digits[:0], f)
+	digits := engine.AppendDouble(r.Digits[:0], f)
 	r.addShaped(func(out []byte, resp3 bool) []byte {
 		if resp3 {
 			return append(append(append(out, ','), digits...), '\r', '\n')
@@ -145,7 +149,7 @@ func (r *Runner) members(n int, withValues bool) {
 }
 
 // addMember continues a list that members started.
-func (r *Runner) addMember(k kind, e entry, withValue bool) {
+func (r *Runner) addMember(k layout.Kind, e layout.Entry, withValue bool) {
 	if withValue {
 		r.addShaped(func(out []byte, resp3 bool) []byte {
 			if resp3 {
@@ -154,12 +158,12 @@ func (r *Runner) addMember(k kind, e entry, withValue bool) {
 			return out
 		})
 	}
-	r.addBulk(e.name)
+	r.addBulk(e.Name)
 	switch {
-	case withValue && k == zsetKind:
-		r.addDouble(e.score())
+	case withValue && k == layout.ZsetKind:
+		r.addDouble(e.Score())
 	case withValue:
-		r.addBulk(e.value)
+		r.addBulk(e.Value)
 	}
 }
 

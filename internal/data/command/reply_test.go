@@ -3,6 +3,8 @@ package command
 import (
 	"strings"
 	"testing"
+
+	"github.com/homestead-db/homestead/internal/data/engine"
 )
 
 func TestAReplyOfNumbersIsBoundedLikeAnyOther(t *testing.T) {
@@ -10,7 +12,7 @@ func TestAReplyOfNumbersIsBoundedLikeAnyOther(t *testing.T) {
 	for range 4 {
 		h.do("rpush l" + strings.Repeat(" x", 50_000))
 	}
-	h.expect(program(Atomic, strings.Repeat("lpos l x count 0; ", 44)+"llen l"), "-"+string(errReplyTooLarge))
+	h.expect(program(Atomic, strings.Repeat("lpos l x count 0; ", 44)+"llen l"), "-"+string(engine.ErrReplyTooLarge))
 	h.reply, h.env.Afford = nil, func(int) bool { return false }
 	if _, report := h.read(program(Single, "lpos l x count 0")); !report.Unaffordable {
 		t.Error("the budget was not asked")

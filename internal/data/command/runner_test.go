@@ -9,6 +9,8 @@ import (
 	"testing"
 
 	"github.com/homestead-db/homestead/internal/base/wire"
+	"github.com/homestead-db/homestead/internal/data/engine"
+	"github.com/homestead-db/homestead/internal/data/layout"
 	"github.com/homestead-db/homestead/internal/storage/once"
 	"github.com/homestead-db/homestead/internal/storage/store"
 )
@@ -35,7 +37,7 @@ func TestGuards(t *testing.T) {
 	h.do("set five 5")
 	h.do("rpush list x")
 	h.do("hset order status paid total 5 field exists")
-	h.do("set long " + strings.Repeat("v", 3*chunkBytes))
+	h.do("set long " + strings.Repeat("v", 3*engine.ChunkBytes))
 	h.do("append long w")
 	h.check("hs.require five = 5", "-"+string(errLoneGuard))
 	for guard, want := range map[string]string{
@@ -45,7 +47,7 @@ func TestGuards(t *testing.T) {
 		"missing = 0": "*2…", "list = 0": "-WRONGTYPE…", "five == 5": "-ERR…", "five = x": "-ERR…",
 		"five exists": "*2…", "list EXISTS": "*2…", "missing MISSING": "*2…",
 		"list missing": "-ABORTED list exists", "missing exists": "-ABORTED missing is missing",
-		"five IS 5": "*2…", "five isnot 05": "*2…", "missing isnot x": "*2…", "long is " + strings.Repeat("v", 3*chunkBytes) + "w": "*2…",
+		"five IS 5": "*2…", "five isnot 05": "*2…", "missing isnot x": "*2…", "long is " + strings.Repeat("v", 3*engine.ChunkBytes) + "w": "*2…",
 		"five is 05": "-ABORTED five is '5', not '05'", "five isnot 5": "-ABORTED five is '5'", "missing is x": "-ABORTED missing is missing",
 		"list is x": "-WRONGTYPE…", "list isnot x": "-WRONGTYPE…", "long = 0": "-ERR value is not an integer…",
 		"order FIELD status is paid": "*2…", "order field status isnot shipped": "*2…", "order field total >= 5": "*2…",
@@ -147,7 +149,7 @@ func TestOnlyTheHomeExpiresAKey(t *testing.T) {
 	h := newHome(t)
 	h.do("set k 1 px 10")
 	h.env.NowMillis += 10
-	if _, report := h.read(program(Single, "get k")); report != (Report{Found: true}) {
+	if _, report := h.read(program(Single, "get k")); report != (engine.Report{Found: true}) {
 		t.Fatalf("at the deadline: %+v", report)
 	}
 	h.env.NowMillis++
@@ -162,12 +164,12 @@ func TestOnlyTheHomeExpiresAKey(t *testing.T) {
 }
 
 func TestAnOverdueKeyStaysDeletedPastALimit(t *testing.T) {
-	long := "exists" + strings.Repeat(" k", MaxHomeSteps+1)
+	long := "exists" + strings.Repeat(" k", engine.MaxHomeSteps+1)
 	for _, text := range []string{"exists seen;" + long, long + ";exists seen"} {
 		h := newHome(t)
 		h.do("set seen 1 px 10")
 		h.env.NowMillis += 20
-		h.expect(program(Atomic, text), "-"+string(errTooManySteps))
+		h.expect(program(Atomic, text), "-"+string(engine.ErrTooManySteps))
 		if _, report := h.read(program(Single, "exists seen")); report.Overdue {
 			t.Errorf("%.20s: the next attempt has to go to the home again", text)
 		}
@@ -175,7 +177,7 @@ func TestAnOverdueKeyStaysDeletedPastALimit(t *testing.T) {
 }
 
 func TestAReadPastItsLimitDeletesOnlySoManyKeys(t *testing.T) {
-	h, long := newHome(t), "exists"+strings.Repeat(" k", MaxHomeSteps+1)
+	h, long := newHome(t), "exists"+strings.Repeat(" k", engine.MaxHomeSteps+1)
 	var names strings.Builder
 	for i := range maxUnmetDeletions + 1 {
 		h.do(fmt.Sprintf("set k%d 1 px 10", i))
@@ -183,7 +185,7 @@ func TestAReadPastItsLimitDeletesOnlySoManyKeys(t *testing.T) {
 	}
 	h.env.NowMillis += 20
 	for _, left := range []bool{true, false} {
-		h.expect(program(Single, long+names.String()), "-"+string(errTooManySteps))
+		h.expect(program(Single, long+names.String()), "-"+string(engine.ErrTooManySteps))
 		if _, report := h.read(program(Single, "exists"+names.String())); report.Overdue != left {
 			t.Fatalf("overdue keys are left: %v", report.Overdue)
 		}
@@ -203,18 +205,18 @@ func TestANewSortedSetTakes16000LongMembers(t *testing.T) {
 func TestAProgramPastALimitWritesNothing(t *testing.T) {
 	h := newHome(t)
 	h.check("setrange big 8388607 x", ":8388608")
-	h.fill("sadd", "crowd", MaxHomeSteps/10)
-	long := strings.Repeat("k", MaxKeyBytes+1)
-	for text, want := range map[string]replyError{
-		"append big x":                                    errValueTooLong,
-		"setrange other 8388608 x":                        errValueTooLong,
-		"set " + long + " v":                              errKeyTooLong,
-		"zadd z 1 " + long:                                errKeyTooLong,
-		"copy big a; copy big b":                          errWriteTooLarge,
-		"rpush l" + strings.Repeat(" v", 1_000_000):       errTooManySteps,
-		"srandmember crowd -99999999":                     errTooManySteps,
-		"mget" + strings.Repeat(" big", 8):                errReplyTooLarge,
-		"rpush l " + strings.Repeat("v", MaxValueBytes+1): errValueTooLong,
+	h.fill("sadd", "crowd", engine.MaxHomeSteps/10)
+	long := strings.Repeat("k", engine.MaxKeyBytes+1)
+	for text, want := range map[string]engine.Error{
+		"append big x":                                           engine.ErrValueTooLong,
+		"setrange other 8388608 x":                               engine.ErrValueTooLong,
+		"set " + long + " v":                                     engine.ErrKeyTooLong,
+		"zadd z 1 " + long:                                       engine.ErrKeyTooLong,
+		"copy big a; copy big b":                                 engine.ErrWriteTooLarge,
+		"rpush l" + strings.Repeat(" v", 1_000_000):              engine.ErrTooManySteps,
+		"srandmember crowd -99999999":                            engine.ErrTooManySteps,
+		"mget" + strings.Repeat(" big", 8):                       engine.ErrReplyTooLarge,
+		"rpush l " + strings.Repeat("v", layout.MaxValueBytes+1): engine.ErrValueTooLong,
 	} {
 		h.expect(program(Multi, "incr n;"+text), "-"+string(want))
 		if len(h.effects) > 0 {
@@ -223,7 +225,7 @@ func TestAProgramPastALimitWritesNothing(t *testing.T) {
 	}
 	// The outcome counts as written, and the refusal takes its place.
 	for range 2 {
-		h.expect(withID("id", "incr n; mget big big"), "-"+string(errWriteTooLarge))
+		h.expect(withID("id", "incr n; mget big big"), "-"+string(engine.ErrWriteTooLarge))
 	}
 	h.check("exists n", ":0")
 }
@@ -231,7 +233,7 @@ func TestAProgramPastALimitWritesNothing(t *testing.T) {
 func TestLongNumbersCountAsMoreWork(t *testing.T) {
 	h := newHome(t)
 	h.do("incrbyfloat f 1e4000")
-	h.expect(program(Multi, "ping"+strings.Repeat("; incrbyfloat f inf", 2500)), "-"+string(errTooManySteps))
+	h.expect(program(Multi, "ping"+strings.Repeat("; incrbyfloat f inf", 2500)), "-"+string(engine.ErrTooManySteps))
 }
 
 func TestHotCommandsDoNotAllocate(t *testing.T) {
@@ -315,7 +317,7 @@ func FuzzCommands(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, text string) {
 		h := seedHome(t)
-		if h.parse(h.write(program(Multi, text))); bytes.Contains(h.reply, []byte(errDamaged)) {
+		if h.parse(h.write(program(Multi, text))); bytes.Contains(h.reply, []byte(engine.ErrDamaged)) {
 			t.Errorf("%q", h.reply)
 		}
 	})
@@ -336,7 +338,7 @@ func FuzzRecord(f *testing.F) {
 		once.Parse(stored)
 		h := seedHome(t)
 		h.pending.Begin(&h.tx, h.slot)
-		h.tx.Put(store.Records, AppendRecordKey(nil, []byte("k")), stored)
+		h.tx.Put(store.Records, layout.AppendRecordKey(nil, []byte("k")), stored)
 		h.runner.Run(p, &h.tx, h.env, nil)
 		_ = h.tx.End() // memory does not fail
 	})

@@ -6,7 +6,10 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/homestead-db/homestead/internal/base/glob"
 	"github.com/homestead-db/homestead/internal/base/resp"
+	"github.com/homestead-db/homestead/internal/data/engine"
+	"github.com/homestead-db/homestead/internal/data/layout"
 )
 
 // Keys and buckets are stored in the order of a 32-bit hash, so a cursor is
@@ -28,38 +31,38 @@ type scanOptions struct {
 }
 
 // parseScanOptions reads the options for a collection of kind k, or for keys if
-// k is noKind.
-func parseScanOptions(args [][]byte, k kind) (s scanOptions, err error) {
+// k is NoKind.
+func parseScanOptions(args [][]byte, k layout.Kind) (s scanOptions, err error) {
 	s.count = 10
 	for i := 0; i < len(args); i++ {
 		word, hasValue := args[i], i+1 < len(args)
 		switch {
-		case is(word, "count") && hasValue:
+		case engine.Is(word, "count") && hasValue:
 			i++
-			n, ok := parseInt(args[i])
+			n, ok := engine.ParseInt(args[i])
 			if !ok {
 				return s, errNotInteger
 			}
 			if s.count = int(min(n, maxScanCount)); n < 1 {
 				return s, errSyntax
 			}
-		case is(word, "match") && hasValue:
+		case engine.Is(word, "match") && hasValue:
 			i++
-			if s.pattern, s.patterned = args[i], true; k == noKind {
+			if s.pattern, s.patterned = args[i], true; k == layout.NoKind {
 				s.pattern, s.allowed = cutPatterns(args[i])
 			}
-		case is(word, "type") && hasValue && k == noKind:
+		case engine.Is(word, "type") && hasValue && k == layout.NoKind:
 			i++
 			s.typeName, s.typed = args[i], true
-			known := slices.ContainsFunc(kindNames[stringKind:], func(name string) bool { return is(args[i], name) })
-			if !known && !is(args[i], "stream") {
-				return s, replyError("ERR unknown type name '" + quote(args[i]) + "'")
+			known := slices.ContainsFunc(layout.KindNames[layout.StringKind:], func(name string) bool { return engine.Is(args[i], name) })
+			if !known && !engine.Is(args[i], "stream") {
+				return s, engine.Error("ERR unknown type name '" + engine.Quote(args[i]) + "'")
 			}
-		case is(word, "novalues") && k != hashKind:
-			return s, replyError("ERR NOVALUES option can only be used in HSCAN")
-		case is(word, "noscores") && k != zsetKind:
-			return s, replyError("ERR NOSCORES option can only be used in ZSCAN")
-		case is(word, "novalues"), is(word, "noscores"):
+		case engine.Is(word, "novalues") && k != layout.HashKind:
+			return s, engine.Error("ERR NOVALUES option can only be used in HSCAN")
+		case engine.Is(word, "noscores") && k != layout.ZsetKind:
+			return s, engine.Error("ERR NOSCORES option can only be used in ZSCAN")
+		case engine.Is(word, "novalues"), engine.Is(word, "noscores"):
 			s.withoutValues = true
 		default:
 			return s, errSyntax
@@ -70,10 +73,10 @@ func parseScanOptions(args [][]byte, k kind) (s scanOptions, err error) {
 
 func (s *scanOptions) admits(r *Runner, name []byte) bool {
 	const comparisonsPerStep = 32
-	effort := r.stepsLeft * comparisonsPerStep
-	admitted := !s.patterned || matches(s.pattern, name, &effort)
-	r.stepsLeft = effort / comparisonsPerStep
-	return r.step() && admitted && s.allowed.Allow(name)
+	effort := r.StepsLeft * comparisonsPerStep
+	admitted := !s.patterned || glob.MatchWithin(s.pattern, name, &effort)
+	r.StepsLeft = effort / comparisonsPerStep
+	return r.Step() && admitted && s.allowed.Allow(name)
 }
 
 // visitCost is what a visit takes from the count. Long ones take more, to bound the reply.
@@ -91,36 +94,36 @@ func parseCursor(word []byte) (uint64, error) {
 }
 
 // scanMembers is HSCAN, SSCAN and ZSCAN. A packed collection takes one step.
-func scanMembers(k kind) handler {
+func scanMembers(k layout.Kind) handler {
 	return func(r *Runner, args [][]byte) error {
 		cursor, err := parseCursor(args[2])
 		if err != nil {
 			return err
 		}
-		o, err := r.openAs(args[1], k)
+		o, err := r.OpenAs(args[1], k)
 		if err != nil {
 			return err
 		}
 		s, err := parseScanOptions(args[3:], k)
-		if err != nil && o.exists {
+		if err != nil && o.Exists {
 			return err
 		}
 		start, words, next := len(r.out), 0, uint64(0)
-		add := func(p page) {
-			for e := range p.all {
-				if s.admits(r, e.name) {
+		add := func(p layout.Page) {
+			for e := range p.All {
+				if s.admits(r, e.Name) {
 					words += r.addScanned(k, e, !s.withoutValues)
 				}
 			}
 		}
-		order := orderTag(o.seed())
+		order := orderTag(o.Seed())
 		if cursor&^math.MaxUint32 != order {
 			cursor = 0
 		}
-		if !o.spread() {
-			add(o.payload)
+		if !o.Spread() {
+			add(o.Payload)
 		} else {
-			o.buckets(uint32(cursor), func(hash uint32, bucket page) bool {
+			o.Buckets(uint32(cursor), func(hash uint32, bucket layout.Page) bool {
 				if s.count <= 0 {
 					next = order | uint64(hash)
 					return false
@@ -140,22 +143,22 @@ func scanMembers(k kind) handler {
 func orderTag(seed uint64) uint64 { return 1<<52 | seed>>44<<32 }
 
 // addScanned replies with a member, and returns the number of words that it took.
-func (r *Runner) addScanned(k kind, e entry, withValue bool) int {
-	r.addBulk(e.name)
+func (r *Runner) addScanned(k layout.Kind, e layout.Entry, withValue bool) int {
+	r.addBulk(e.Name)
 	switch {
-	case k == setKind || !withValue:
+	case k == layout.SetKind || !withValue:
 		return 1
-	case k == zsetKind: // a string in RESP3 too
-		r.addBulk(appendDouble(r.digits[:0], e.score()))
+	case k == layout.ZsetKind: // a string in RESP3 too
+		r.addBulk(engine.AppendDouble(r.Digits[:0], e.Score()))
 	default:
-		r.addBulk(e.value)
+		r.addBulk(e.Value)
 	}
 	return 2
 }
 
 // finishScan turns the words that follow r.out[:start] into a scan's reply, of so many elements.
 func (r *Runner) finishScan(start, elements int, cursor uint64, words int) {
-	r.value = resp.AppendArray(r.value[:0], elements)
-	r.value = resp.AppendBulk(r.value, strconv.AppendUint(r.digits[:0], cursor, 10))
-	r.out = slices.Insert(r.out, start, resp.AppendArray(r.value, words)...)
+	r.ValueBuffer = resp.AppendArray(r.ValueBuffer[:0], elements)
+	r.ValueBuffer = resp.AppendBulk(r.ValueBuffer, strconv.AppendUint(r.Digits[:0], cursor, 10))
+	r.out = slices.Insert(r.out, start, resp.AppendArray(r.ValueBuffer, words)...)
 }

@@ -10,6 +10,8 @@ import (
 	"github.com/homestead-db/homestead/internal/base/partition"
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/base/wire"
+	"github.com/homestead-db/homestead/internal/data/engine"
+	"github.com/homestead-db/homestead/internal/data/layout"
 	"github.com/homestead-db/homestead/internal/storage/store"
 )
 
@@ -98,7 +100,7 @@ func TestACostlyPatternIsRefused(t *testing.T) {
 	h := newHome(t)
 	h.do("sadd s " + strings.Repeat("a", 100_000))
 	h.check("sscan s 0 match "+strings.Repeat("*a", 1000)+"b", "*2 $1 0 *0")
-	h.check("sscan s 0 match *"+strings.Repeat("a", 50_000)+"b", "-"+string(errTooManySteps))
+	h.check("sscan s 0 match *"+strings.Repeat("a", 50_000)+"b", "-"+string(engine.ErrTooManySteps))
 }
 
 // sweep makes a few laps over the partition's slot and its neighbours, and
@@ -168,14 +170,14 @@ func TestOutcomesLastMoreThanADay(t *testing.T) {
 func TestALateStepOfScanStillGetsOn(t *testing.T) {
 	h := newHome(t)
 	reply, err := h.runner.Survey(program(Single, "scan 0"), h.shard, allSlots, 0, func() bool { return true }, nil)
-	if v := h.parse(reply); err != nil || string(v.Next().Bytes) != fmt.Sprint(hashesEnd) {
+	if v := h.parse(reply); err != nil || string(v.Next().Bytes) != fmt.Sprint(layout.HashesEnd) {
 		t.Errorf("got %q and %v", reply, err)
 	}
 }
 
 func TestPartitionIsVacantOnceNeitherTierHasItsKeys(t *testing.T) {
 	for _, key := range []string{"p", "{p}tagged"} {
-		for _, value := range []string{"hot", strings.Repeat("history", historyBytes)} {
+		for _, value := range []string{"hot", strings.Repeat("history", layout.HistoryBytes)} {
 			h := newHome(t)
 			h.pending.Begin(&h.tx, h.slot)
 			h.tx.Put(store.Headers, h.env.Partition, wire.Append(nil, new(partition.Header)))

@@ -11,6 +11,7 @@ import (
 
 	"github.com/homestead-db/homestead/internal/base/resp"
 	"github.com/homestead-db/homestead/internal/base/wire"
+	"github.com/homestead-db/homestead/internal/data/engine"
 	"github.com/homestead-db/homestead/internal/data/script"
 )
 
@@ -19,13 +20,13 @@ import (
 
 // ScriptArguments splits the words after a script into its keys and its other arguments.
 func ScriptArguments(args [][]byte) (keys, others [][]byte, err error) {
-	switch n, ok := parseInt(args[2]); {
+	switch n, ok := engine.ParseInt(args[2]); {
 	case !ok:
 		return nil, nil, errNotInteger
 	case n > int64(len(args)-3):
-		return nil, nil, replyError("ERR Number of keys can't be greater than number of args")
+		return nil, nil, engine.Error("ERR Number of keys can't be greater than number of args")
 	case n < 0:
-		return nil, nil, replyError("ERR Number of keys can't be negative")
+		return nil, nil, engine.Error("ERR Number of keys can't be negative")
 	default:
 		return args[3 : 3+n], args[3+n:], nil
 	}
@@ -37,7 +38,7 @@ func scriptKeys(args [][]byte) [][]byte {
 }
 
 // ErrNoScript is the reply for a SHA that the node does not have.
-const ErrNoScript replyError = "NOSCRIPT No matching script."
+const ErrNoScript engine.Error = "NOSCRIPT No matching script."
 
 func evalSHA(*Runner, [][]byte) error { return ErrNoScript }
 
@@ -49,33 +50,33 @@ func eval(r *Runner, args [][]byte) error {
 	if err != nil {
 		return err
 	}
-	brief := r.env.Brevity.bounds()
+	brief := r.Env.Brevity.Bounds()
 	source, patterns := Unbind(args[1])
 	s, err := r.compile(source)
 	if err != nil {
 		return err
 	}
-	if r.stepsLeft, r.scriptSteps = r.stepsLeft+r.scriptSteps, 0; brief { // its clock is read at each command, so the steps need only keep one of those short
-		defer func(steps int) { r.stepsLeft = min(r.stepsLeft, steps-briefScriptSteps) }(r.stepsLeft)
-		r.stepsLeft += Ample.steps
+	if r.StepsLeft, r.ScriptSteps = r.StepsLeft+r.ScriptSteps, 0; brief { // its clock is read at each command, so the steps need only keep one of those short
+		defer func(steps int) { r.StepsLeft = min(r.StepsLeft, steps-briefScriptSteps) }(r.StepsLeft)
+		r.StepsLeft += engine.Ample.Steps
 	}
 	spec := r.command
 	// A send that the script never reaches can only be seen beforehand.
-	r.hasSend = r.hasSend || s.NamesSend || slices.ContainsFunc(others, func(word []byte) bool { return is(word, SendName) })
-	host := &scriptHost{r: r, keys: patterns, writes: spec.Flags&Write != 0 && !s.NoWrites, erases: s.NamesErase, start: r.savepoint(), stepsLeft: r.stepsLeft, putBytes: r.putBytes}
+	r.hasSend = r.hasSend || s.NamesSend || slices.ContainsFunc(others, func(word []byte) bool { return engine.Is(word, SendName) })
+	host := &scriptHost{r: r, keys: patterns, writes: spec.Flags&Write != 0 && !s.NoWrites, erases: s.NamesErase, start: r.savepoint(), stepsLeft: r.StepsLeft, putBytes: r.PutBytes}
 	if r.remembering {
 		host.declared = slices.SortedFunc(slices.Values(keys), bytes.Compare)
 	}
-	call := script.Call{Host: host, Keys: keys, Args: others, Seed: r.draw(), Brief: brief}
-	if r.env.Late != nil {
-		call.Patience, call.Partition = scriptPatience, r.env.Partition
+	call := script.Call{Host: host, Keys: keys, Args: others, Seed: r.Draw(), Brief: brief}
+	if r.Env.Late != nil {
+		call.Patience, call.Partition = scriptPatience, r.Env.Partition
 	}
 	stopped := s.Run(call, func(reply *script.Reply) {
 		// As in Valkey, a script's error undoes nothing, so it is just a reply. HS.DO undoes all.
 		text, failed := reply.Failure()
 		if failed {
-			if host.failure = replyError(text); passesForTheClusters(text) {
-				host.failure = "ERR " + replyError(text)
+			if host.failure = engine.Error(text); passesForTheClusters(text) {
+				host.failure = "ERR " + engine.Error(text)
 			}
 		}
 		if r.failure = cmp.Or(r.failure, host.failure); failed && r.atomic {
@@ -84,16 +85,17 @@ func eval(r *Runner, args [][]byte) error {
 			r.addShaped(reply.Append)
 		}
 	})
-	if r.command, r.scriptBytes = spec, 0; stopped != nil {
+	r.setCommand(spec)
+	if r.scriptBytes = 0; stopped != nil {
 		r.stopScript(stopped)
 	}
 	return err
 }
 
 func (r *Runner) compile(source []byte) (*script.Script, error) {
-	if r.env.Brevity.bounds() && (r.stepsLeft < briefScriptSteps || script.SlowToLoad(source)) {
-		r.exceed(errTooManySteps)
-		return nil, r.refusal
+	if r.Env.Brevity.Bounds() && (r.StepsLeft < briefScriptSteps || script.SlowToLoad(source)) {
+		r.Exceed(engine.ErrTooManySteps)
+		return nil, r.Refusal
 	}
 	s, err := script.Compiled.Load(source)
 	if errors.Is(err, script.ErrBusy) || errors.Is(err, script.ErrTime) {
@@ -105,10 +107,10 @@ func (r *Runner) compile(source []byte) (*script.Script, error) {
 // checkSend refuses a script in a script's send where a socket would refuse it in a client's.
 func (h *scriptHost) checkSend(args [][]byte) error {
 	r := h.r
-	if _, err := Receiver(args); err == nil && is(args[0], EraseName) && !h.erases {
+	if _, err := Receiver(args); err == nil && engine.Is(args[0], EraseName) && !h.erases {
 		return errHiddenErasure
-	} else if err == nil && Lookup(args[0]).Flags&Format8 != 0 && r.env.Format < 8 {
-		return ErrNotUpgraded
+	} else if err == nil && Lookup(args[0]).Flags&Format8 != 0 && r.Env.Format < 8 {
+		return engine.ErrNotUpgraded
 	} else if err != nil || r.receiving || Lookup(args[0]).Flags&Scripted == 0 {
 		return err
 	}
@@ -129,8 +131,8 @@ func passesForTheClusters(text string) bool {
 }
 
 func (r *Runner) stopScript(why error) {
-	r.report.Expensive = r.report.Expensive || errors.Is(why, script.ErrBusy) // so it starts again, if it has time
-	r.exceed(why)
+	r.Report.Expensive = r.Report.Expensive || errors.Is(why, script.ErrBusy) // so it starts again, if it has time
+	r.Exceed(why)
 }
 
 // A scriptHost runs a script's commands in the runner's program.
@@ -157,7 +159,7 @@ func (h *scriptHost) Restart() bool {
 	r := h.r
 	r.fail(h.start, script.ErrMemory)
 	h.failure = nil
-	r.out, r.stepsLeft, r.putBytes, r.scriptBytes = r.out[:h.start.out], h.stepsLeft, h.putBytes, script.PeakBytes
+	r.out, r.StepsLeft, r.PutBytes, r.scriptBytes = r.out[:h.start.out], h.stepsLeft, h.putBytes, script.PeakBytes
 	return r.afford(cap(r.out))
 }
 
@@ -165,14 +167,14 @@ func (h *scriptHost) Restart() bool {
 func (h *scriptHost) check(spec *Spec) error {
 	switch {
 	case spec == nil:
-		return replyError("ERR Unknown command called from script")
+		return engine.Error("ERR Unknown command called from script")
 	case spec.Name == "time" || spec.Name == "select":
 	case spec.run == nil || spec.Flags&(Scripted|Guard|Admin) != 0 && spec.Name != SendName || spec.Name == "unwatch":
-		return replyError("ERR This Valkey command is not allowed from script")
+		return engine.Error("ERR This Valkey command is not allowed from script")
 	case spec.Flags&Write != 0 && !h.writes:
-		return replyError("ERR Write commands are not allowed from read-only scripts.")
-	case spec.Flags&Format8 != 0 && h.r.env.Format < 8:
-		return ErrNotUpgraded
+		return engine.Error("ERR Write commands are not allowed from read-only scripts.")
+	case spec.Flags&Format8 != 0 && h.r.Env.Format < 8:
+		return engine.ErrNotUpgraded
 	case spec.Name == EraseName && !h.erases:
 		return errHiddenErasure
 	}
@@ -183,7 +185,7 @@ func (h *scriptHost) check(spec *Spec) error {
 func (h *scriptHost) Permits(words [][]byte) (bool, error) {
 	spec := Lookup(words[0])
 	if spec == nil {
-		return false, replyError("ERR Invalid command passed to server.acl_check_cmd()")
+		return false, engine.Error("ERR Invalid command passed to server.acl_check_cmd()")
 	} else if allowed := h.check(spec) == nil; !allowed || h.keys == nil {
 		return allowed, nil
 	} else if !spec.CheckArity(len(words)) { // which Valkey allows here
@@ -195,7 +197,7 @@ func (h *scriptHost) Permits(words [][]byte) (bool, error) {
 
 // Failed implements script.Host.
 func (h *scriptHost) Failed(name, reply string) {
-	h.r.hasSend, h.failure = h.r.hasSend || strings.EqualFold(name, SendName), cmp.Or[error](h.failure, replyError(reply))
+	h.r.hasSend, h.failure = h.r.hasSend || strings.EqualFold(name, SendName), cmp.Or[error](h.failure, engine.Error(reply))
 }
 
 // Call implements script.Host.
@@ -206,33 +208,33 @@ func (h *scriptHost) Call(words [][]byte, resp3 bool) (reply []byte, ok bool) {
 	start := r.savepoint()
 	if err := h.run(words); err != nil {
 		r.fail(start, err)
-		h.Failed(quote(words[0]), err.Error())
+		h.Failed(engine.Quote(words[0]), err.Error())
 	}
 	h.reply, r.out, r.outStart, r.resp3, r.twin = r.out, out, outStart, outer, outerTwin
 	// A run whose reply is void would only go on with wrong data.
-	return h.reply, r.refusal == nil
+	return h.reply, r.Refusal == nil
 }
 
 func (h *scriptHost) run(words [][]byte) error {
 	r, spec := h.r, Lookup(words[0])
 	switch err := h.check(spec); {
 	case spec == nil && Unsupported(words[0]):
-		return replyError("ERR unsupported command '" + quote(words[0]) + "' called from script: Homestead does not have it")
+		return engine.Error("ERR unsupported command '" + engine.Quote(words[0]) + "' called from script: Homestead does not have it")
 	case spec != nil && !spec.CheckArity(len(words)):
-		return replyError("ERR Wrong number of args calling command from script")
+		return engine.Error("ERR Wrong number of args calling command from script")
 	case err != nil:
 		return err
 	case spec.Name == "time":
-		now := r.earliest()
+		now := r.Earliest()
 		r.out = resp.AppendCommand(r.out, strconv.FormatInt(now/1000, 10), strconv.FormatInt(now%1000*1000, 10))
 		return nil
 	case spec.Name == "select" && string(words[1]) == "0":
 		return r.ok()
 	case spec.Name == "select":
-		return replyError("ERR DB index is out of range: Homestead has only database 0")
-	case strings.HasPrefix(spec.Name, "hs.") && spec.FirstKey > 0 && r.env.Confined && !r.env.holds(words[1]): // which never open that key
-		r.refuse(errStrayKey)
-		return r.refusal
+		return engine.Error("ERR DB index is out of range: Homestead has only database 0")
+	case strings.HasPrefix(spec.Name, "hs.") && spec.FirstKey > 0 && r.Env.Confined && !r.Env.Holds(words[1]): // which never open that key
+		r.Refuse(engine.ErrStrayKey)
+		return r.Refusal
 	case h.keys != nil:
 		if words, err = h.keys.admit(spec, words); err != nil {
 			return err
@@ -278,13 +280,13 @@ func (l *locator) Call(words [][]byte, resp3 bool) (reply []byte, ok bool) {
 // ends without any. It fails as script.Script.Run does.
 func FirstKey(s *script.Script, args [][]byte, nowMillis int64, brief bool) (key []byte, err error) {
 	r := new(Runner)
-	r.env.NowMillis, r.env.Format, r.replyLimit = nowMillis, wire.Newest, MaxReplyBytes
+	r.Env.NowMillis, r.Env.Format, r.ReplyLimit = nowMillis, wire.Newest, engine.MaxReplyBytes
 	_, patterns := Unbind(args[1])
-	l := &locator{scriptHost: scriptHost{r: r, keys: patterns, writes: is(args[0], "eval"), erases: s.NamesErase}}
+	l := &locator{scriptHost: scriptHost{r: r, keys: patterns, writes: engine.Is(args[0], "eval"), erases: s.NamesErase}}
 	if err = s.Run(script.Call{Host: l, Args: args[3:], Brief: brief, Time: locatingTime, Patience: script.MaxWait}, func(*script.Reply) {}); errors.Is(err, script.ErrHost) {
 		err = nil
 	} else if errors.Is(err, script.ErrTime) {
-		err = replyError("ERR script exceeds the limit of " + locatingTime.String() + " on time before its first key, and has written nothing; declare a key")
+		err = engine.Error("ERR script exceeds the limit of " + locatingTime.String() + " on time before its first key, and has written nothing; declare a key")
 	}
 	return l.key, err
 }

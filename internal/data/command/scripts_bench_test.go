@@ -1,6 +1,8 @@
 package command
 
-import "testing"
+import (
+	"testing"
+)
 
 // BenchmarkScriptedCheckout has the same checkout as HS.DO and as a script.
 func BenchmarkScriptedCheckout(b *testing.B) {

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/homestead-db/homestead/internal/data/engine"
 	"github.com/homestead-db/homestead/internal/data/script"
 )
 
@@ -192,8 +193,8 @@ func TestAScriptHasMoreStepsButNoMoreWrites(t *testing.T) {
 	const keys = "local t = {} for i = 1, 4000 do t[i] = KEYS[1] end "
 	h := newHome(t)
 	h.expect(scripted(Single, "eval", keys+"for i = 1, 30 do redis.call('del', unpack(t)) end return 1"), ":1")
-	h.expect(program(Multi, "eval return 0; del"+strings.Repeat(" {p}k", 2*MaxHomeSteps)), "*2 $-1 :0") // which has no limit on time
-	h.expect(program(Multi, "eval return 0; mset"+strings.Repeat(" {p}k v", maxWrites+1)), "-ERR transaction exceeds the limit on work…")
+	h.expect(program(Multi, "eval return 0; del"+strings.Repeat(" {p}k", 2*engine.MaxHomeSteps)), "*2 $-1 :0") // which has no limit on time
+	h.expect(program(Multi, "eval return 0; mset"+strings.Repeat(" {p}k v", engine.MaxWrites+1)), "-ERR transaction exceeds the limit on work…")
 }
 
 func TestAScriptsOwnErrorSaysNothingOfItsRequestsFate(t *testing.T) {

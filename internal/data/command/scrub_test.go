@@ -6,12 +6,13 @@ import (
 	"testing"
 
 	"github.com/homestead-db/homestead/internal/data/event"
+	"github.com/homestead-db/homestead/internal/data/feeds"
 )
 
 func TestALittleStepOfAScrubWritesAFractionOfAWholeOne(t *testing.T) {
 	firstStep := func(size string) (bytes int) {
 		h, random := newFedHome(t), rand.NewChaCha8([32]byte{})
-		for range maxRedactions {
+		for range feeds.MaxRedactions {
 			value := make([]byte, 2000)
 			_, _ = random.Read(value)
 			h.relay(program(Single, fmt.Sprintf("mset {p}a secret {q}a %x", value)))

@@ -9,17 +9,21 @@ import (
 	"testing"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/data/engine"
 	"github.com/homestead-db/homestead/internal/data/event"
+	"github.com/homestead-db/homestead/internal/data/layout"
+	"github.com/homestead-db/homestead/internal/data/restores"
+	"github.com/homestead-db/homestead/internal/data/sends"
 	"github.com/homestead-db/homestead/internal/storage/store"
 )
 
-func (h *home) outbox() (sends []event.Send) {
+func (h *home) outbox() (all []event.Send) {
 	snapshot := h.shard.Snapshot()
 	defer snapshot.Close()
-	if err := Outboxes(snapshot, topology.SlotRange{First: h.slot, End: h.slot + 1}, func(s event.Send) { sends = append(sends, s) }); err != nil {
+	if err := sends.Outboxes(snapshot, topology.SlotRange{First: h.slot, End: h.slot + 1}, func(s event.Send) { all = append(all, s) }); err != nil {
 		h.Fatal(err)
 	}
-	return sends
+	return all
 }
 
 func parcel(op event.Op, afterMillis int64, sends []event.Send) *Program {
@@ -66,7 +70,7 @@ func TestASendRunsOnceThroughErasuresOfBothSides(t *testing.T) {
 	sender.expect(program(Atomic, "hs.send append {q} a; hs.send append {q} b; hs.erase {p}"), "*3 +OK +OK :0")
 	receiver.expect(parcel(event.Deliver, receiver.env.NowMillis, sender.outbox()), "-EARLY …")
 	receiver.deliverAll(sender.outbox()[:1])
-	receiver.env.NowMillis -= 2000 + skewMillis // so that no send counts as older than the erasure
+	receiver.env.NowMillis -= 2000 + engine.SkewMillis // so that no send counts as older than the erasure
 	receiver.check("hs.erase {q}", ":1")
 	sender.env.NowMillis -= 1000
 	sender.expect(program(Atomic, "hs.send append {q} c"), "*1 +OK")
@@ -83,7 +87,7 @@ func TestASendUnderWayRevivesNoErasedReceiver(t *testing.T) {
 	sender.expect(program(Atomic, "hs.send set {q} secret"), "*1 +OK")
 	receiver.env.NowMillis += 1000
 	receiver.check("hs.erase {q}", ":0")
-	sender.env.NowMillis += 1001 + skewMillis
+	sender.env.NowMillis += 1001 + engine.SkewMillis
 	sender.expect(program(Atomic, "hs.send set {q}later 1"), "*1 +OK")
 	receiver.deliverAll(sender.outbox())
 	receiver.check("mget {q} {q}later", "*2 $-1 $1 1")
@@ -100,10 +104,12 @@ func TestASendUnderWayRevivesNoErasedReceiver(t *testing.T) {
 func TestALoadTellsSendsOnTheirWayAndPassesOnlyItsOwnCounter(t *testing.T) {
 	old, fresh := newHome(t), newHome(t)
 	old.expect(program(Atomic, "hs.send incr {q}; hs.send incr {q}"), "*2 …")
-	sending := Loadable(old.contents(), nil, 0).Sending
+	sending := restores.Loadable(old.contents(), nil, 0).Sending
 	old.write(parcel(event.Settle, 0, old.outbox()))
-	l := Loadable(old.contents(), nil, 0)
-	passes := func(h *home) bool { return h.words("HS.LOAD", "{p}", "0", "0", LoadCounter, l.Counter) == "+OK\r\n" }
+	l := restores.Loadable(old.contents(), nil, 0)
+	passes := func(h *home) bool {
+		return h.words("HS.LOAD", "{p}", "0", "0", restores.LoadCounter, l.Counter) == "+OK\r\n"
+	}
 	if !sending || l.Sending || passes(fresh) || !passes(old) {
 		t.Error("a send on its way is not told from one that has arrived, or a missing counter from the same")
 	}
@@ -117,11 +123,11 @@ func TestAnImportCountsAsASend(t *testing.T) {
 	h := newHome(t)
 	backedUp := string(binary.AppendUvarint(nil, 7))
 	for range 2 {
-		h.words("HS.LOAD", "{p}", "0", "0", LoadPut, store.AppendPut(nil, CounterWrite(h.env.Partition, []byte(backedUp))))
-		if reply := h.words("HS.LOAD", "{p}", "0", "0", LoadCounter, backedUp); !strings.HasPrefix(reply, "-"+LoadSendsCode) {
+		h.words("HS.LOAD", "{p}", "0", "0", restores.LoadPut, store.AppendPut(nil, restores.CounterWrite(h.env.Partition, []byte(backedUp))))
+		if reply := h.words("HS.LOAD", "{p}", "0", "0", restores.LoadCounter, backedUp); !strings.HasPrefix(reply, "-"+restores.LoadSendsCode) {
 			t.Errorf("a backup from before the import gives %q", reply)
 		}
-		backedUp = string(Loadable(h.contents(), nil, 0).Counter)
+		backedUp = string(restores.Loadable(h.contents(), nil, 0).Counter)
 	}
 }
 
@@ -139,20 +145,20 @@ func TestPurgesThatCrossFailNoSend(t *testing.T) {
 
 func TestADigestOfSendsChangesWithEachInFormat6(t *testing.T) {
 	sender, receiver := newHome(t), newReceiver(t)
-	digests := map[uint64]bool{DigestOfSends(receiver.contents()): true}
+	digests := map[uint64]bool{sends.Digest(receiver.contents()): true}
 	for range 2 {
 		sender.expect(program(Atomic, "hs.send incr {q}"), "*1 +OK")
 		receiver.deliverAll(sender.outbox())
 		var effects []byte
 		for w := range store.Writes(receiver.contents()) {
-			if !strings.HasPrefix(string(w.Key), counterPrefix) { // which v0.7.0 keeps only for senders
+			if !strings.HasPrefix(string(w.Key), layout.CounterPrefix) { // which v0.7.0 keeps only for senders
 				effects = store.AppendPut(effects, w)
 			}
 		}
-		digests[DigestOfSends(effects)] = true
+		digests[sends.Digest(effects)] = true
 	}
-	before := DigestOfSends(sender.contents())
-	if sender.write(parcel(event.Settle, 0, sender.outbox())); len(digests) != 3 || DigestOfSends(sender.contents()) != before {
+	before := sends.Digest(sender.contents())
+	if sender.write(parcel(event.Settle, 0, sender.outbox())); len(digests) != 3 || sends.Digest(sender.contents()) != before {
 		t.Errorf("two sends give %d digests, or settling them changes the sender's", len(digests))
 	}
 }
@@ -177,7 +183,7 @@ func TestASendThatFailsHoldsNoOtherUp(t *testing.T) {
 	pass(receiver, sender, event.ErrorsKey+":{p}", "*14 $4 from $1 p $2 to $1 q $4 time $13 1800000000000 $5 error $65 WRONGTYPE …")
 	errors.check("set "+event.ErrorsKey+" mistake", "+OK")
 	errors.expect(parcel(event.Deliver, 0, sender.outbox()), "-WRONGTYPE …")
-	errors.expect(parcel(event.Abandon, 0, []event.Send{GiveUp(sender.outbox()[0], "WRONGTYPE", false)}), "-WRONGTYPE …")
+	errors.expect(parcel(event.Abandon, 0, []event.Send{sends.GiveUp(sender.outbox()[0], "WRONGTYPE", false, AsSent)}), "-WRONGTYPE …")
 	errors.check("del "+event.ErrorsKey, ":1")
 	pass(sender, errors, event.ErrorsKey, "*8 $4 from $1 p $2 to $1 q $4 time $13 1800000000000 $3 key $25 homestead:send-errors:{p}")
 }
@@ -205,13 +211,13 @@ func TestOnlyAWholeRestoreBringsSendsBack(t *testing.T) {
 	sender, receiver := newHome(t), newReceiver(t)
 	sender.expect(program(Atomic, "hs.send append {q} a; hs.send append {q} b; hs.send append {q} c"), "*3 …")
 	receiver.deliverAll(sender.outbox()[:1])
-	if slices.ContainsFunc(Loadable(append(sender.contents(), receiver.contents()...), []byte("*"), 0).Writes, func(w store.Write) bool { return IsOfSends(w) }) {
+	if slices.ContainsFunc(restores.Loadable(append(sender.contents(), receiver.contents()...), []byte("*"), 0).Writes, func(w store.Write) bool { return sends.Owns(w) }) {
 		t.Error("a restore of chosen users would turn their sends back")
 	}
 	newSender, newReceiver := newHome(t), newReceiver(t)
 	for from, to := range map[*home]*home{sender: newSender, receiver: newReceiver} {
 		for _, piece := range from.loadable() {
-			to.load(to.env.Partition, "1", "0", LoadPut, piece)
+			to.load(to.env.Partition, "1", "0", restores.LoadPut, piece)
 		}
 	}
 	newReceiver.deliverAll(newSender.outbox()[:2])
@@ -295,7 +301,7 @@ func TestSendsCannotMultiplyWithoutEnd(t *testing.T) {
 	sender, receiver := newHome(t), newReceiver(t)
 	sender.expect(program(Atomic, "hs.send eval "+again+again+" 1 {q} "+again+again+"; hs.send eval redis.call('hs.send','incr','{p}') 1 {q}"), "*2 +OK +OK")
 	receiver.deliverAll(sender.outbox())
-	if sent := receiver.outbox(); len(sent) != 2 || !isFailure(&sent[0], event.ErrorsKeyOf([]byte("p"))) || string(sent[1].To) != "p" {
+	if sent := receiver.outbox(); len(sent) != 2 || !sends.IsFailure(&sent[0], event.ErrorsKeyOf([]byte("p"))) || string(sent[1].To) != "p" {
 		t.Errorf("the receiver has made %d sends, not an error and a refund", len(sent))
 	}
 }

@@ -1,36 +1,33 @@
 package command
 
-import "bytes"
+import (
+	"bytes"
+
+	"github.com/homestead-db/homestead/internal/data/layout"
+)
 
 func sadd(r *Runner, args [][]byte) error {
-	o, err := r.openAs(args[1], setKind)
+	o, err := r.OpenAs(args[1], layout.SetKind)
 	if err != nil {
 		return err
 	}
-	before := o.count
-	o.expectMembers(args[2:], 1)
+	before := o.Count
+	o.ExpectMembers(args[2:], 1)
 	for _, member := range args[2:] {
-		o.include(member)
+		o.Include(member)
 	}
-	return r.count(o.count - before)
-}
-
-// include adds a member to a set, and leaves one that has it unchanged.
-func (o *object) include(member []byte) {
-	if _, ok := o.lookup(member); !ok {
-		o.put(entry{name: member})
-	}
+	return r.count(o.Count - before)
 }
 
 func smismember(r *Runner, args [][]byte) error {
-	o, err := r.openAs(args[1], setKind)
+	o, err := r.OpenAs(args[1], layout.SetKind)
 	if err != nil {
 		return err
 	}
 	r.array(len(args) - 2)
-	o.expectMembers(args[2:], 1)
+	o.ExpectMembers(args[2:], 1)
 	for _, member := range args[2:] {
-		if _, ok := o.lookup(member); ok {
+		if _, ok := o.Lookup(member); ok {
 			r.addCount(1)
 		} else {
 			r.addCount(0)
@@ -40,13 +37,13 @@ func smismember(r *Runner, args [][]byte) error {
 }
 
 func smembers(r *Runner, args [][]byte) error {
-	o, err := r.openAs(args[1], setKind)
+	o, err := r.OpenAs(args[1], layout.SetKind)
 	if err != nil {
 		return err
 	}
-	r.setOf(o.count)
-	for e := range o.all {
-		r.addBulk(e.name)
+	r.setOf(o.Count)
+	for e := range o.All {
+		r.addBulk(e.Name)
 	}
 	return nil
 }
@@ -56,44 +53,44 @@ func spop(r *Runner, args [][]byte) error {
 	if err != nil {
 		return err
 	}
-	o, err := r.openAs(args[1], setKind)
+	o, err := r.OpenAs(args[1], layout.SetKind)
 	if err != nil {
 		return err
 	}
-	n = min(n, o.count)
+	n = min(n, o.Count)
 	if counted {
 		r.setOf(n)
 	} else if n == 0 {
 		return r.null()
 	}
-	everything := n == o.count
-	for _, e := range o.sample(n) {
-		if r.addBulk(e.name); !everything {
-			o.delete(e.name)
+	everything := n == o.Count
+	for _, e := range o.Sample(n) {
+		if r.addBulk(e.Name); !everything {
+			o.Delete(e.Name)
 		}
 	}
 	if everything {
-		o.remove()
+		o.Remove()
 	}
 	return nil
 }
 
 func smove(r *Runner, args [][]byte) error {
-	source, err := r.openAs(args[1], setKind)
+	source, err := r.OpenAs(args[1], layout.SetKind)
 	if err != nil {
 		return err
 	}
-	if !source.exists {
+	if !source.Exists {
 		return r.boolean(false)
 	}
-	target, err := r.openAs(args[2], setKind)
+	target, err := r.OpenAs(args[2], layout.SetKind)
 	if err != nil {
 		return err
 	}
-	_, found := source.lookup(args[3])
+	_, found := source.Lookup(args[3])
 	if found && !bytes.Equal(args[1], args[2]) {
-		source.delete(args[3])
-		target.include(args[3])
+		source.Delete(args[3])
+		target.Include(args[3])
 	}
 	return r.boolean(found)
 }

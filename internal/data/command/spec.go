@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"slices"
 	"strings"
+
+	"github.com/homestead-db/homestead/internal/data/engine"
 )
 
 // Flags describe a command to the server.
@@ -85,7 +87,7 @@ func (s *Spec) CheckArity(n int) bool {
 func returnsData(args [][]byte) bool {
 	spec := Lookup(args[0])
 	return spec != nil && (spec.Flags&(ReadOnly|Returns) != 0 ||
-		spec.Name == "set" && slices.ContainsFunc(args[min(3, len(args)):], func(word []byte) bool { return is(word, "get") }))
+		spec.Name == "set" && slices.ContainsFunc(args[min(3, len(args)):], func(word []byte) bool { return engine.Is(word, "get") }))
 }
 
 // ReturnsData reports whether the program says nothing of the size of its reply.
@@ -116,7 +118,7 @@ func (s *Spec) Keys(args [][]byte, dst [][]byte) [][]byte {
 	}
 	if s.KeyCount > 0 && s.KeyCount+1 < len(args) {
 		keys := args[s.KeyCount+1:]
-		n, ok := parseInt(args[s.KeyCount])
+		n, ok := engine.ParseInt(args[s.KeyCount])
 		if !ok || n < 1 || n > int64(len(keys)) {
 			n = 1
 		}
@@ -150,7 +152,7 @@ func All() []*Spec { return all }
 func Lookup(name []byte) *Spec {
 	key := keyOf(name)
 	for i := key.home(); index[i].spec != nil; i = (i + 1) % len(index) {
-		if e := &index[i]; e.key == key && (len(name) <= keyBytes || is(name, e.spec.Name)) {
+		if e := &index[i]; e.key == key && (len(name) <= keyBytes || engine.Is(name, e.spec.Name)) {
 			return e.spec
 		}
 	}
@@ -159,7 +161,7 @@ func Lookup(name []byte) *Spec {
 
 // Unsupported reports whether name is a Valkey command that Homestead lacks.
 func Unsupported(name []byte) bool {
-	return slices.ContainsFunc(unsupported, func(u string) bool { return is(name, u) })
+	return slices.ContainsFunc(unsupported, func(u string) bool { return engine.Is(name, u) })
 }
 
 var (
@@ -222,21 +224,3 @@ func keyOf(name []byte) nameKey {
 }
 
 func (k nameKey) home() int { return int(k.letters * 0x9e3779b97f4a7c15 >> 48 % uint64(len(index))) }
-
-// Is reports whether word is the lower-case keyword, ignoring ASCII case.
-func Is(word []byte, keyword string) bool { return is(word, keyword) }
-
-func is(word []byte, keyword string) bool {
-	if len(word) != len(keyword) {
-		return false
-	}
-	for i, b := range word {
-		if 'A' <= b && b <= 'Z' {
-			b += 'a' - 'A'
-		}
-		if b != keyword[i] {
-			return false
-		}
-	}
-	return true
-}

@@ -3,12 +3,14 @@ package command
 import (
 	"slices"
 	"testing"
+
+	"github.com/homestead-db/homestead/internal/data/engine"
 )
 
 func TestLookupAgreesWithASearch(t *testing.T) {
 	check := func(name []byte) {
 		var want *Spec
-		if i := slices.IndexFunc(All(), func(s *Spec) bool { return is(name, s.Name) }); i >= 0 {
+		if i := slices.IndexFunc(All(), func(s *Spec) bool { return engine.Is(name, s.Name) }); i >= 0 {
 			want = All()[i]
 		}
 		if got := Lookup(name); got != want {

@@ -7,25 +7,27 @@ import (
 	"strings"
 
 	"github.com/homestead-db/homestead/internal/base/resp"
+	"github.com/homestead-db/homestead/internal/data/engine"
 	"github.com/homestead-db/homestead/internal/data/event"
+	"github.com/homestead-db/homestead/internal/data/layout"
 )
 
 // This file has the commands that manage consumer groups and their pending entries.
 
-func errNoKeyOrGroup(key, name []byte) replyError {
-	return replyError("NOGROUP No such key '" + quote(key) + "' or consumer group '" + quote(name) + "'")
+func errNoKeyOrGroup(key, name []byte) engine.Error {
+	return engine.Error("NOGROUP No such key '" + engine.Quote(key) + "' or consumer group '" + engine.Quote(name) + "'")
 }
 
 func errNoGroup(key, name []byte) error {
-	return replyError("NOGROUP No such consumer group '" + quote(name) + "' for key name '" + quote(key) + "'")
+	return engine.Error("NOGROUP No such consumer group '" + engine.Quote(name) + "' for key name '" + engine.Quote(key) + "'")
 }
 
-func (r *Runner) openGroup(key, name []byte) (*stream, *group, error) {
+func (r *Runner) openGroup(key, name []byte) (*stream, *engine.Group, error) {
 	s, err := r.openStream(key)
 	if err != nil {
 		return nil, nil, err
 	}
-	g := s.group(name)
+	g := s.Group(name)
 	if g == nil {
 		return nil, nil, errNoKeyOrGroup(key, name)
 	}
@@ -34,10 +36,10 @@ func (r *Runner) openGroup(key, name []byte) (*stream, *group, error) {
 
 // subcommand returns the second word in lower case, if arities has it and the command fits that.
 func (r *Runner) subcommand(args [][]byte, arities map[string]int) (string, error) {
-	name := strings.ToLower(quote(args[1]))
+	name := strings.ToLower(engine.Quote(args[1]))
 	switch arity := arities[name]; {
 	case arity == 0:
-		return "", replyError("ERR unknown subcommand '" + quote(args[1]) + "'. Try " + strings.ToUpper(r.command.Name) + " HELP.")
+		return "", engine.Error("ERR unknown subcommand '" + engine.Quote(args[1]) + "'. Try " + strings.ToUpper(r.command.Name) + " HELP.")
 	case !(&Spec{Arity: arity}).CheckArity(len(args)):
 		return "", errArity(r.command.Name + "|" + name)
 	}
@@ -48,7 +50,7 @@ func (r *Runner) subcommand(args [][]byte, arities map[string]int) (string, erro
 func subcommandKey(args [][]byte) [][]byte { return args[min(2, len(args)-1):][:1] }
 
 func (r *Runner) errSubcommandSyntax(args [][]byte) error {
-	return replyError("ERR unknown subcommand or wrong number of arguments for '" + quote(args[1]) + "'. Try " + strings.ToUpper(r.command.Name) + " HELP.")
+	return engine.Error("ERR unknown subcommand or wrong number of arguments for '" + engine.Quote(args[1]) + "'. Try " + strings.ToUpper(r.command.Name) + " HELP.")
 }
 
 func (r *Runner) help() error {
@@ -74,20 +76,20 @@ func xgroup(r *Runner, args [][]byte) error {
 	if err != nil {
 		return err
 	}
-	switch g := s.group(args[3]); {
-	case !s.exists && !options.makeStream:
-		return replyError("ERR The XGROUP subcommand requires the key to exist. " +
+	switch g := s.Group(args[3]); {
+	case !s.Exists && !options.makeStream:
+		return engine.Error("ERR The XGROUP subcommand requires the key to exist. " +
 			"Note that for CREATE you may want to use the MKSTREAM option to create an empty stream automatically.")
 	case sub == "destroy":
 		return r.boolean(s.destroy(g))
 	case g == nil && sub != "create":
 		return errNoGroup(args[2], args[3])
 	case sub == "delconsumer":
-		return r.count(s.dismiss(s.consumer(g, args[4])))
+		return r.count(s.dismiss(s.Consumer(g, args[4])))
 	case sub == "createconsumer":
-		isNew := s.consumer(g, args[4]) == nil
+		isNew := s.Consumer(g, args[4]) == nil
 		if isNew {
-			s.store(s.attend(g, args[4]).row())
+			s.Store(s.attend(g, args[4]).Row())
 		}
 		return r.boolean(isNew)
 	case len(args) > 9 || len(args) == 9 && !options.resume || sub == "setid" && len(args) > 7:
@@ -104,22 +106,22 @@ type groupOptions struct {
 }
 
 func (r *Runner) parseGroupOptions(args [][]byte, sub string) (o groupOptions, err error) {
-	o.entriesRead = unknownCount
+	o.entriesRead = engine.UnknownCount
 	var ok bool
 	for i := 5; i < len(args); i++ {
 		switch {
-		case sub == "create" && is(args[i], "mkstream"):
+		case sub == "create" && engine.Is(args[i], "mkstream"):
 			o.makeStream = true
-		case sub == "create" && is(args[i], "resume"):
+		case sub == "create" && engine.Is(args[i], "resume"):
 			o.resume = true
-		case !is(args[i], "entriesread") || i+1 == len(args):
+		case !engine.Is(args[i], "entriesread") || i+1 == len(args):
 			return o, r.errSubcommandSyntax(args)
 		default:
 			i++
-			if o.entriesRead, ok = parseInt(args[i]); !ok {
+			if o.entriesRead, ok = engine.ParseInt(args[i]); !ok {
 				return o, errNotInteger
-			} else if o.entriesRead < unknownCount {
-				return o, replyError("ERR value for ENTRIESREAD must be positive or -1")
+			} else if o.entriesRead < engine.UnknownCount {
+				return o, engine.Error("ERR value for ENTRIESREAD must be positive or -1")
 			}
 		}
 	}
@@ -127,8 +129,8 @@ func (r *Runner) parseGroupOptions(args [][]byte, sub string) (o groupOptions, e
 }
 
 // placeGroup is XGROUP CREATE and SETID.
-func (s *stream) placeGroup(g *group, args [][]byte, create bool, options groupOptions) (err error) {
-	id := s.lastID
+func (s *stream) placeGroup(g *engine.Group, args [][]byte, create bool, options groupOptions) (err error) {
+	id := s.LastID
 	switch {
 	case string(args[4]) == "$":
 	case create:
@@ -140,62 +142,62 @@ func (s *stream) placeGroup(g *group, args [][]byte, create bool, options groupO
 	case err != nil:
 		return err
 	case create && g != nil:
-		return replyError("BUSYGROUP Consumer Group name already exists")
-	case create && options.resume && !s.fed && bytes.HasPrefix(s.key, []byte(event.KeyPrefix)):
-		return replyError("NOGROUP the key is no feed's stream, so a group can resume only once its feed has been created")
+		return engine.Error("BUSYGROUP Consumer Group name already exists")
+	case create && options.resume && !s.Fed && bytes.HasPrefix(s.Key, []byte(event.KeyPrefix)):
+		return engine.Error("NOGROUP the key is no feed's stream, so a group can resume only once its feed has been created")
 	case create:
-		g = &group{name: args[3], number: s.number(args[3])}
+		g = &engine.Group{Name: args[3], Number: s.Number(args[3])}
 	}
-	if *g = (group{name: g.name, number: g.number, lastDelivered: id, entriesRead: options.entriesRead}); id.zero() && s.fed {
-		if g.lastDelivered, g.spared, g.placedAt = s.start(), s.lost, s.r.latest(); !create {
-			g.told = 1
+	if *g = (engine.Group{Name: g.Name, Number: g.Number, LastDelivered: id, EntriesRead: options.entriesRead}); id.Zero() && s.Fed {
+		if g.LastDelivered, g.Spared, g.PlacedAt = s.Start(), s.Lost, s.r.Latest(); !create {
+			g.Told = 1
 			s.dropLostDeliveries(g)
 		}
 	}
-	if options.resume && s.fed { // before the gap that every feed opens with
-		g.lastDelivered, g.spared, g.placedAt = streamID{}, streamID{}, 0
+	if options.resume && s.Fed { // before the gap that every feed opens with
+		g.LastDelivered, g.Spared, g.PlacedAt = layout.StreamID{}, layout.StreamID{}, 0
 	}
-	s.store(g.row())
+	s.Store(g.Row())
 	return s.r.ok()
 }
 
 // dropLostDeliveries acknowledges the pending entries that a feed no longer has.
-func (s *stream) dropLostDeliveries(g *group) {
-	last := maxStreamID
-	if s.length > 0 {
-		last = s.firstID().previous()
+func (s *stream) dropLostDeliveries(g *engine.Group) {
+	last := layout.MaxStreamID
+	if s.Length > 0 {
+		last = s.FirstID().Previous()
 	}
-	for _, c := range s.consumers(g) {
-		s.edit(s.between(c.owned(), streamID{}, last), nil)
+	for _, c := range s.Consumers(g) {
+		s.Edit(s.Between(c.Owned(), layout.StreamID{}, last), nil)
 	}
-	s.edit(s.between(g.pending(), streamID{}, last), nil)
+	s.Edit(s.Between(g.Pending(), layout.StreamID{}, last), nil)
 }
 
 // destroy removes a group, if there is one.
-func (s *stream) destroy(g *group) bool {
+func (s *stream) destroy(g *engine.Group) bool {
 	if g == nil {
 		return false
 	}
-	for _, c := range s.consumers(g) {
-		s.edit(s.rowsOf(c.owned()), nil)
+	for _, c := range s.Consumers(g) {
+		s.Edit(s.RowsOf(c.Owned()), nil)
 	}
-	s.edit(s.rowsOf(g.pending()), nil)
-	s.edit(s.rowsOf(g.consumers()), nil)
-	return s.deleteRow(g.row().name)
+	s.Edit(s.RowsOf(g.Pending()), nil)
+	s.Edit(s.RowsOf(g.Consumers()), nil)
+	return s.DeleteRow(g.Row().Name)
 }
 
 // dismiss removes a consumer, if there is one, and returns how many entries it had pending.
-func (s *stream) dismiss(c *consumer) int {
+func (s *stream) dismiss(c *engine.Consumer) int {
 	if c == nil {
 		return 0
 	}
-	owned := s.rowsOf(c.owned())
-	ids := s.ids(owned)
-	s.edit(owned, nil)
-	for i := 0; i < len(ids) && s.r.refusal == nil; i++ {
-		s.deleteRow(c.group.pending().at(ids[i]))
+	owned := s.RowsOf(c.Owned())
+	ids := s.IDs(owned)
+	s.Edit(owned, nil)
+	for i := 0; i < len(ids) && s.r.Refusal == nil; i++ {
+		s.DeleteRow(c.Group.Pending().At(ids[i]))
 	}
-	s.deleteRow(c.row().name)
+	s.DeleteRow(c.Row().Name)
 	return len(ids)
 }
 
@@ -204,7 +206,7 @@ func xack(r *Runner, args [][]byte) error {
 	if err != nil {
 		return err
 	}
-	g := s.group(args[2])
+	g := s.Group(args[2])
 	if g == nil {
 		return r.count(0)
 	}
@@ -212,13 +214,13 @@ func xack(r *Runner, args [][]byte) error {
 	if err != nil {
 		return err
 	}
-	return r.count(s.acknowledgeAll(g, ids))
+	return r.count(s.AcknowledgeAll(g, ids))
 }
 
 // A pendingQuery is the arguments of XPENDING's long form.
 type pendingQuery struct {
 	minIdle, count int64
-	from, to       streamID
+	from, to       layout.StreamID
 	consumer       [][]byte // one, or none
 }
 
@@ -227,14 +229,14 @@ func parsePendingQuery(words [][]byte) (q pendingQuery, err error) {
 		return q, errSyntax
 	}
 	var ok bool
-	if is(words[0], "idle") {
-		if q.minIdle, ok = parseInt(words[1]); !ok {
+	if engine.Is(words[0], "idle") {
+		if q.minIdle, ok = engine.ParseInt(words[1]); !ok {
 			return q, errNotInteger
 		} else if words = words[2:]; len(words) < 3 {
 			return q, errSyntax
 		}
 	}
-	if q.count, ok = parseInt(words[2]); !ok {
+	if q.count, ok = engine.ParseInt(words[2]); !ok {
 		return q, errNotInteger
 	}
 	q.from, q.to, err = parseIDRange(words[0], words[1])
@@ -255,25 +257,25 @@ func xpending(r *Runner, args [][]byte) (err error) {
 	} else if len(args) == 3 {
 		return s.summarizePending(g)
 	}
-	source, now := g.pending(), r.earliest()
+	source, now := g.Pending(), r.Earliest()
 	if len(q.consumer) > 0 {
-		c := s.consumer(g, q.consumer[0])
+		c := s.Consumer(g, q.consumer[0])
 		if c == nil {
 			return r.emptyArray()
 		}
-		source = c.owned()
+		source = c.Owned()
 	}
-	var found []delivery
-	w := s.between(source, q.from, q.to)
-	s.walk(w.from, ascending, func(e entry) bool {
-		if w.from++; w.from > w.to || int64(len(found)) >= q.count || !r.makeRoom(len(found)*entryBytes) {
+	var found []engine.Delivery
+	w := s.Between(source, q.from, q.to)
+	s.Walk(w.From, layout.Ascending, func(e layout.Entry) bool {
+		if w.From++; w.From > w.To || int64(len(found)) >= q.count || !r.makeRoom(len(found)*layout.EntryBytes) {
 			return false
 		}
-		d := parseDelivery(idOf(e.name), e.value)
+		d := engine.ParseDelivery(layout.IDOf(e.Name), e.Value)
 		if len(q.consumer) > 0 {
-			d, _ = s.delivery(g, d.id)
+			d, _ = s.Delivery(g, d.ID)
 		}
-		if d.idleFor(q.minIdle, now) {
+		if d.IDleFor(q.minIdle, now) {
 			found = append(found, d)
 		}
 		return true
@@ -281,38 +283,35 @@ func xpending(r *Runner, args [][]byte) (err error) {
 	r.array(len(found))
 	for _, d := range found {
 		r.array(4)
-		r.addID(d.id)
-		r.addBulk(d.owner)
-		r.addCount(int(max(now-d.at, 0)))
-		r.addCount(int(d.count))
+		r.addID(d.ID)
+		r.addBulk(d.Owner)
+		r.addCount(int(max(now-d.At, 0)))
+		r.addCount(int(d.Count))
 	}
 	return nil
 }
 
-// idleFor allows for a delivery by a home whose clock was ahead.
-func (d *delivery) idleFor(millis, now int64) bool { return max(now-d.at, 0) >= millis }
-
-func (s *stream) summarizePending(g *group) error {
-	r, all := s.r, s.rowsOf(g.pending())
+func (s *stream) summarizePending(g *engine.Group) error {
+	r, all := s.r, s.RowsOf(g.Pending())
 	r.array(4)
-	if r.addCount(all.count()); all.count() == 0 {
+	if r.addCount(all.Count()); all.Count() == 0 {
 		r.addShaped(resp.AppendNull)
 		r.addShaped(resp.AppendNull)
 		return r.nullArray()
 	}
-	r.addID(idOf(s.at(all.from).name))
-	r.addID(idOf(s.at(all.to - 1).name))
-	var busy []entry
-	for _, c := range s.consumers(g) {
-		if n := s.rowsOf(c.owned()).count(); n > 0 {
-			busy = append(busy, entry{c.name, strconv.AppendInt(nil, int64(n), 10)})
+	r.addID(layout.IDOf(s.At(all.From).Name))
+	r.addID(layout.IDOf(s.At(all.To - 1).Name))
+	var busy []layout.Entry
+	for _, c := range s.Consumers(g) {
+		if n := s.RowsOf(c.Owned()).Count(); n > 0 {
+			busy = append(busy, layout.Entry{Name: c.Name, Value: strconv.AppendInt(nil, int64(n), 10)})
 		}
 	}
 	r.array(len(busy))
 	for _, e := range busy {
 		r.array(2)
-		r.addBulk(e.name)
-		r.addBulk(e.value)
+		r.addBulk(e.Name)
+		r.addBulk(e.Value)
 	}
 	return nil
 }
@@ -322,34 +321,34 @@ type claim struct {
 	minIdle       int64
 	at, count     int64 // or negative, for now and for one more
 	force, justID bool
-	lastID        streamID
+	lastID        layout.StreamID
 	// These are the results.
-	claimed, deleted []streamID
+	claimed, deleted []layout.StreamID
 }
 
 // take gives a delivery to a consumer, if it is idle enough. One whose entry is gone is dropped, except from a feed.
-func (k *claim) take(s *stream, c *consumer, d delivery) {
-	if _, _, exists := s.row(entryRows.at(d.id)); !exists {
-		if s.fed && d.ownerID != 0 {
-			s.refuseLostDelivery(d.id)
-		} else if s.acknowledge(c.group, d.id) {
-			k.deleted = append(k.deleted, d.id)
+func (k *claim) take(s *stream, c *engine.Consumer, d engine.Delivery) {
+	if _, _, exists := s.Row(engine.EntryRows.At(d.ID)); !exists {
+		if s.Fed && d.OwnerID != 0 {
+			s.RefuseLostDelivery(d.ID)
+		} else if s.Acknowledge(c.Group, d.ID) {
+			k.deleted = append(k.deleted, d.ID)
 		}
 		return
 	}
-	if d.ownerID != 0 && !d.idleFor(k.minIdle, c.seen) {
+	if d.OwnerID != 0 && !d.IDleFor(k.minIdle, c.Seen) {
 		return
 	}
-	if d.at = k.at; k.at < 0 || k.at > c.seen {
-		d.at = c.seen
+	if d.At = k.at; k.at < 0 || k.at > c.Seen {
+		d.At = c.Seen
 	}
 	if k.count >= 0 {
-		d.count = k.count
+		d.Count = k.count
 	} else if !k.justID {
-		d.count++
+		d.Count++
 	}
-	s.assign(d, c)
-	c.active, k.claimed = c.seen, append(k.claimed, d.id)
+	s.Assign(d, c)
+	c.Active, k.claimed = c.Seen, append(k.claimed, d.ID)
 }
 
 func (k *claim) reply(s *stream) {
@@ -359,11 +358,11 @@ func (k *claim) reply(s *stream) {
 	}
 	s.r.array(len(k.claimed))
 	for _, id := range k.claimed {
-		s.addEntry(s.at(s.rankBefore(entryRows.at(id))))
+		s.addEntry(s.At(s.RankBefore(engine.EntryRows.At(id))))
 	}
 }
 
-func (r *Runner) addIDs(ids []streamID) {
+func (r *Runner) addIDs(ids []layout.StreamID) {
 	r.array(len(ids))
 	for _, id := range ids {
 		r.addID(id)
@@ -372,7 +371,7 @@ func (r *Runner) addIDs(ids []streamID) {
 
 func (k *claim) parseOptions(words [][]byte, now int64) (err error) {
 	for ; len(words) > 0 && err == nil; words = words[1:] {
-		option := strings.ToUpper(quote(words[0]))
+		option := strings.ToUpper(engine.Quote(words[0]))
 		number, numeric := map[string]*int64{"IDLE": &k.at, "TIME": &k.at, "RETRYCOUNT": &k.count}[option]
 		switch {
 		case option == "FORCE":
@@ -384,13 +383,13 @@ func (k *claim) parseOptions(words [][]byte, now int64) (err error) {
 			k.lastID, err = parseID(words[0], 0)
 		case numeric && len(words) > 1:
 			words = words[1:]
-			if *number, numeric = parseInt(words[0]); !numeric {
-				err = replyError("ERR Invalid " + option + " option argument for XCLAIM")
+			if *number, numeric = engine.ParseInt(words[0]); !numeric {
+				err = engine.Error("ERR Invalid " + option + " option argument for XCLAIM")
 			} else if option == "IDLE" {
 				k.at = now - k.at
 			}
 		default:
-			err = replyError("ERR Unrecognized XCLAIM option '" + quote(words[0]) + "'")
+			err = engine.Error("ERR Unrecognized XCLAIM option '" + engine.Quote(words[0]) + "'")
 		}
 	}
 	return err
@@ -402,10 +401,10 @@ func xclaim(r *Runner, args [][]byte) error {
 		return err
 	}
 	k, ok := claim{at: -1, count: -1}, false
-	if k.minIdle, ok = parseInt(args[4]); !ok {
-		return replyError("ERR Invalid min-idle-time argument for XCLAIM")
+	if k.minIdle, ok = engine.ParseInt(args[4]); !ok {
+		return engine.Error("ERR Invalid min-idle-time argument for XCLAIM")
 	}
-	var ids []streamID
+	var ids []layout.StreamID
 	for _, word := range args[5:] {
 		id, err := parseID(word, 0)
 		if err != nil {
@@ -413,22 +412,22 @@ func xclaim(r *Runner, args [][]byte) error {
 		}
 		ids = append(ids, id)
 	}
-	if err := k.parseOptions(args[5+len(ids):], r.earliest()); err != nil {
+	if err := k.parseOptions(args[5+len(ids):], r.Earliest()); err != nil {
 		return err
 	}
-	if g.lastDelivered.before(k.lastID) {
-		g.lastDelivered = k.lastID
-		s.store(g.row())
+	if g.LastDelivered.Before(k.lastID) {
+		g.LastDelivered = k.lastID
+		s.Store(g.Row())
 	}
 	c := s.attend(g, args[3])
-	for i := 0; i < len(ids) && r.step(); i++ {
-		if d, pending := s.delivery(g, ids[i]); pending {
+	for i := 0; i < len(ids) && r.Step(); i++ {
+		if d, pending := s.Delivery(g, ids[i]); pending {
 			k.take(s, c, d)
-		} else if d.count = 1; k.force {
+		} else if d.Count = 1; k.force {
 			k.take(s, c, d)
 		}
 	}
-	s.store(c.row())
+	s.Store(c.Row())
 	k.reply(s)
 	return nil
 }
@@ -436,19 +435,19 @@ func xclaim(r *Runner, args [][]byte) error {
 func xautoclaim(r *Runner, args [][]byte) error {
 	const triesPerClaim = 10
 	k, ok, most := claim{at: -1, count: -1}, false, 100
-	if k.minIdle, ok = parseInt(args[4]); !ok {
-		return replyError("ERR Invalid min-idle-time argument for XAUTOCLAIM")
+	if k.minIdle, ok = engine.ParseInt(args[4]); !ok {
+		return engine.Error("ERR Invalid min-idle-time argument for XAUTOCLAIM")
 	}
 	from, err := parseStart(args[5])
 	for options := args[6:]; len(options) > 0 && err == nil; options = options[1:] {
 		switch {
-		case is(options[0], "count") && len(options) > 1:
-			const errCount replyError = "ERR COUNT must be > 0"
+		case engine.Is(options[0], "count") && len(options) > 1:
+			const errCount engine.Error = "ERR COUNT must be > 0"
 			options = options[1:]
-			if most, err = parseAtLeast(options[0], 1, errCount); most > math.MaxInt64/streamIDBytes {
+			if most, err = parseAtLeast(options[0], 1, errCount); most > math.MaxInt64/layout.StreamIDBytes {
 				err = errCount
 			}
-		case is(options[0], "justid"):
+		case engine.Is(options[0], "justid"):
 			k.justID = true
 		default:
 			err = errSyntax
@@ -461,15 +460,15 @@ func xautoclaim(r *Runner, args [][]byte) error {
 	if err != nil {
 		return err
 	}
-	c, next := s.attend(g, args[3]), streamID{}
-	for tried, d := range s.deliveries(s.between(g.pending(), from, maxStreamID).first(triesPerClaim*most + 1)) {
-		if tried == triesPerClaim*most || len(k.claimed)+len(k.deleted) == most || r.refusal != nil {
-			next = d.id
+	c, next := s.attend(g, args[3]), layout.StreamID{}
+	for tried, d := range s.Deliveries(s.Between(g.Pending(), from, layout.MaxStreamID).First(triesPerClaim*most + 1)) {
+		if tried == triesPerClaim*most || len(k.claimed)+len(k.deleted) == most || r.Refusal != nil {
+			next = d.ID
 			break
 		}
 		k.take(s, c, d)
 	}
-	s.store(c.row())
+	s.Store(c.Row())
 	r.array(3)
 	r.addID(next)
 	k.reply(s)

@@ -1,6 +1,10 @@
 package command
 
-import "github.com/homestead-db/homestead/internal/base/resp"
+import (
+	"github.com/homestead-db/homestead/internal/base/resp"
+	"github.com/homestead-db/homestead/internal/data/engine"
+	"github.com/homestead-db/homestead/internal/data/layout"
+)
 
 var xinfoArities = map[string]int{"stream": -3, "groups": 3, "consumers": 4, "help": 2}
 
@@ -15,24 +19,24 @@ func xinfo(r *Runner, args [][]byte) error {
 	switch {
 	case err != nil:
 		return err
-	case !s.exists:
+	case !s.Exists:
 		return errNoSuchKey
 	case sub == "groups":
 		s.describeGroups()
 	case sub == "consumers":
-		g := s.group(args[3])
+		g := s.Group(args[3])
 		if g == nil {
 			return errNoGroup(args[2], args[3])
 		}
 		s.describeConsumers(g)
 	case len(args) == 3:
 		s.describe()
-	case !is(args[3], "full") || len(args) != 4 && (len(args) != 6 || !is(args[4], "count")):
+	case !engine.Is(args[3], "full") || len(args) != 4 && (len(args) != 6 || !engine.Is(args[4], "count")):
 		return r.errSubcommandSyntax(args)
 	default:
 		most, ok := int64(-1), true
 		if len(args) == 6 {
-			most, ok = parseInt(args[5])
+			most, ok = engine.ParseInt(args[5])
 		}
 		if !ok {
 			return errNotInteger
@@ -53,31 +57,31 @@ func (r *Runner) field(name string) *Runner {
 func (s *stream) describeSummary(moreFields int) {
 	r := s.r
 	r.mapping(7 + moreFields)
-	r.field("length").addCount(s.length)
+	r.field("length").addCount(s.Length)
 	// Clients expect these two. They count what an approximate trim removes at once.
-	batches := (s.length + trimBatch - 1) / trimBatch
+	batches := (s.Length + engine.TrimBatch - 1) / engine.TrimBatch
 	r.field("radix-tree-keys").addCount(batches)
 	r.field("radix-tree-nodes").addCount(batches + 1)
-	r.field("last-generated-id").addID(s.lastID)
-	r.field("max-deleted-entry-id").addID(s.maxDeleted)
-	r.field("entries-added").addCount(int(s.added))
-	r.field("recorded-first-entry-id").addID(s.firstID())
+	r.field("last-generated-id").addID(s.LastID)
+	r.field("max-deleted-entry-id").addID(s.MaxDeleted)
+	r.field("entries-added").addCount(int(s.Added))
+	r.field("recorded-first-entry-id").addID(s.FirstID())
 }
 
 func (s *stream) describe() {
-	r, all := s.r, s.rowsOf(entryRows)
+	r, all := s.r, s.RowsOf(engine.EntryRows)
 	s.describeSummary(3)
-	r.field("groups").addCount(s.rowsOf(groupRows).count())
-	for i, end := range [...]rows{all.first(1), all.last(1)} {
-		if r.field([...]string{"first-entry", "last-entry"}[i]); s.length == 0 {
+	r.field("groups").addCount(s.RowsOf(engine.GroupRows).Count())
+	for i, end := range [...]engine.Rows{all.First(1), all.Last(1)} {
+		if r.field([...]string{"first-entry", "last-entry"}[i]); s.Length == 0 {
 			r.addShaped(resp.AppendNull)
 		}
-		s.each(end, s.addEntry)
+		s.Each(end, s.addEntry)
 	}
 }
 
-func (s *stream) describeProgress(g *group) {
-	r, read := s.r, g.entriesRead
+func (s *stream) describeProgress(g *engine.Group) {
+	r, read := s.r, g.EntriesRead
 	add := func(n int64, known bool) {
 		if known {
 			r.addCount(int(n))
@@ -85,85 +89,85 @@ func (s *stream) describeProgress(g *group) {
 			r.addShaped(resp.AppendNull)
 		}
 	}
-	r.field("last-delivered-id").addID(g.lastDelivered)
+	r.field("last-delivered-id").addID(g.LastDelivered)
 	r.field("entries-read")
-	add(read, read != unknownCount)
-	if s.added == 0 || read == unknownCount || s.hasGapFrom(g.lastDelivered) {
-		read = s.entriesUpTo(g.lastDelivered, s.firstID())
+	add(read, read != engine.UnknownCount)
+	if s.Added == 0 || read == engine.UnknownCount || s.hasGapFrom(g.LastDelivered) {
+		read = s.entriesUpTo(g.LastDelivered, s.FirstID())
 	}
 	r.field("lag")
-	add(s.added-read, read != unknownCount)
+	add(s.Added-read, read != engine.UnknownCount)
 }
 
 func (s *stream) describeGroups() {
-	r, groups := s.r, s.groups()
+	r, groups := s.r, s.Groups()
 	r.array(len(groups))
 	for _, g := range groups {
 		r.mapping(6)
-		r.field("name").addBulk(g.name)
-		r.field("consumers").addCount(s.rowsOf(g.consumers()).count())
-		r.field("pending").addCount(s.rowsOf(g.pending()).count())
+		r.field("name").addBulk(g.Name)
+		r.field("consumers").addCount(s.RowsOf(g.Consumers()).Count())
+		r.field("pending").addCount(s.RowsOf(g.Pending()).Count())
 		s.describeProgress(g)
 	}
 }
 
-func (s *stream) describeConsumers(g *group) {
-	r, consumers, now := s.r, s.consumers(g), s.r.earliest()
+func (s *stream) describeConsumers(g *engine.Group) {
+	r, consumers, now := s.r, s.Consumers(g), s.r.Earliest()
 	r.array(len(consumers))
 	for _, c := range consumers {
-		inactive := c.active
-		if c.active >= 0 {
-			inactive = max(now-c.active, 0)
+		inactive := c.Active
+		if c.Active >= 0 {
+			inactive = max(now-c.Active, 0)
 		}
 		r.mapping(4)
-		r.field("name").addBulk(c.name)
-		r.field("pending").addCount(s.rowsOf(c.owned()).count())
-		r.field("idle").addCount(int(max(now-c.seen, 0)))
+		r.field("name").addBulk(c.Name)
+		r.field("pending").addCount(s.RowsOf(c.Owned()).Count())
+		r.field("idle").addCount(int(max(now-c.Seen, 0)))
 		r.field("inactive").addCount(int(inactive))
 	}
 }
 
 // describeFully lists up to so many of each kind of entry, or all for zero.
 func (s *stream) describeFully(most int) {
-	r, groups := s.r, s.groups()
+	r, groups := s.r, s.Groups()
 	s.describeSummary(2)
 	r.field("entries")
-	s.addEntries(s.rowsOf(entryRows).first(most))
+	s.addEntries(s.RowsOf(engine.EntryRows).First(most))
 	r.field("groups").array(len(groups))
 	for _, g := range groups {
 		r.mapping(7)
-		r.field("name").addBulk(g.name)
+		r.field("name").addBulk(g.Name)
 		s.describeProgress(g)
-		s.describePending(g, s.rowsOf(g.pending()), most, true)
-		consumers := s.consumers(g)
+		s.describePending(g, s.RowsOf(g.Pending()), most, true)
+		consumers := s.Consumers(g)
 		r.field("consumers").array(len(consumers))
 		for _, c := range consumers {
 			r.mapping(5)
-			r.field("name").addBulk(c.name)
-			r.field("seen-time").addCount(int(c.seen))
-			r.field("active-time").addCount(int(c.active))
-			s.describePending(g, s.rowsOf(c.owned()), most, false)
+			r.field("name").addBulk(c.Name)
+			r.field("seen-time").addCount(int(c.Seen))
+			r.field("active-time").addCount(int(c.Active))
+			s.describePending(g, s.RowsOf(c.Owned()), most, false)
 		}
 	}
 }
 
-func (s *stream) describePending(g *group, w rows, most int, withOwners bool) {
+func (s *stream) describePending(g *engine.Group, w engine.Rows, most int, withOwners bool) {
 	r := s.r
-	r.field("pel-count").addCount(w.count())
-	w = w.first(most)
-	r.field("pending").array(w.count())
-	s.each(w, func(e entry) {
-		d := parseDelivery(idOf(e.name), e.value)
+	r.field("pel-count").addCount(w.Count())
+	w = w.First(most)
+	r.field("pending").array(w.Count())
+	s.Each(w, func(e layout.Entry) {
+		d := engine.ParseDelivery(layout.IDOf(e.Name), e.Value)
 		if withOwners {
 			r.array(4)
-			r.addID(d.id)
-			r.addBulk(d.owner)
+			r.addID(d.ID)
+			r.addBulk(d.Owner)
 		} else {
-			d, _ = s.delivery(g, d.id)
+			d, _ = s.Delivery(g, d.ID)
 			r.array(3)
-			r.addID(d.id)
+			r.addID(d.ID)
 		}
-		r.addCount(int(d.at))
-		r.addCount(int(d.count))
+		r.addCount(int(d.At))
+		r.addCount(int(d.Count))
 	})
 }

@@ -5,6 +5,9 @@ import (
 	"time"
 
 	"github.com/homestead-db/homestead/internal/base/resp"
+	"github.com/homestead-db/homestead/internal/data/engine"
+	"github.com/homestead-db/homestead/internal/data/feeds"
+	"github.com/homestead-db/homestead/internal/data/layout"
 )
 
 // A streamRead is the arguments of XREAD or XREADGROUP.
@@ -19,33 +22,33 @@ type streamRead struct {
 
 func parseStreamRead(args [][]byte) (q streamRead, err error) {
 	name, hasGroup := "xread", false
-	if q.grouped = is(args[0], "xreadgroup"); q.grouped {
+	if q.grouped = engine.Is(args[0], "xreadgroup"); q.grouped {
 		name = "xreadgroup"
 	}
 	for words := args[1:]; len(words) > 0 && q.keys == nil && err == nil; words = words[1:] {
 		switch option, more := words[0], len(words)-1; {
-		case is(option, "block") && more > 0:
+		case engine.Is(option, "block") && more > 0:
 			words, q.blocks = words[1:], true
 			q.timeout, err = parseMillisTimeout(words[0])
-		case is(option, "count") && more > 0:
+		case engine.Is(option, "count") && more > 0:
 			words = words[1:]
-			n, ok := parseInt(words[0])
+			n, ok := engine.ParseInt(words[0])
 			if q.count = int(max(n, 0)); !ok {
 				err = errNotInteger
 			}
-		case is(option, "streams") && more%2 == 1:
+		case engine.Is(option, "streams") && more%2 == 1:
 			symbol := map[bool]string{false: "$", true: ">"}[q.grouped]
-			err = replyError("ERR Unbalanced '" + name + "' list of streams: for each stream key an ID or '" + symbol + "' must be specified.")
-		case is(option, "streams") && more > 0:
+			err = engine.Error("ERR Unbalanced '" + name + "' list of streams: for each stream key an ID or '" + symbol + "' must be specified.")
+		case engine.Is(option, "streams") && more > 0:
 			q.keys, q.ids = words[1:1+more/2], words[1+more/2:]
-		case is(option, "group") && more >= 2 && q.grouped:
+		case engine.Is(option, "group") && more >= 2 && q.grouped:
 			q.group, q.consumer, words, hasGroup = words[1], words[2], words[2:], true
-		case is(option, "group") && more >= 2:
-			err = replyError("ERR The GROUP option is only supported by XREADGROUP. You called XREAD instead.")
-		case is(option, "noack") && q.grouped:
+		case engine.Is(option, "group") && more >= 2:
+			err = engine.Error("ERR The GROUP option is only supported by XREADGROUP. You called XREAD instead.")
+		case engine.Is(option, "noack") && q.grouped:
 			q.noAck = true
-		case is(option, "noack"):
-			err = replyError("ERR The NOACK option is only supported by XREADGROUP. You called XREAD instead.")
+		case engine.Is(option, "noack"):
+			err = engine.Error("ERR The NOACK option is only supported by XREADGROUP. You called XREAD instead.")
 		default:
 			err = errSyntax
 		}
@@ -55,7 +58,7 @@ func parseStreamRead(args [][]byte) (q streamRead, err error) {
 	case q.keys == nil:
 		err = errSyntax
 	case q.grouped && !hasGroup:
-		err = replyError("ERR Missing GROUP option for XREADGROUP")
+		err = engine.Error("ERR Missing GROUP option for XREADGROUP")
 	}
 	return q, err
 }
@@ -71,10 +74,10 @@ func streamKeys(args [][]byte) [][]byte {
 // A position is where a read begins in one stream.
 type position struct {
 	*stream
-	group *group
+	group *engine.Group
 	// history asks for a consumer's pending entries, and not for new ones.
 	history bool
-	after   streamID
+	after   layout.StreamID
 	// untold says that the read must stop at a feed's gap, for the next to give the error.
 	untold bool
 }
@@ -85,45 +88,45 @@ func (q *streamRead) open(r *Runner, i int) (p position, err error) {
 		return p, err
 	}
 	if q.grouped {
-		if p.group = p.stream.group(q.group); p.group == nil {
+		if p.group = p.Group(q.group); p.group == nil {
 			return p, errNoKeyOrGroup(q.keys[i], q.group) + " in XREADGROUP with GROUP option"
 		}
 	}
 	switch id := string(q.ids[i]); {
 	case q.grouped && (id == "$" || id == "+"):
-		err = replyError("ERR The " + id + " ID is meaningless in the context of XREADGROUP: you want to read the history of this consumer " +
+		err = engine.Error("ERR The " + id + " ID is meaningless in the context of XREADGROUP: you want to read the history of this consumer " +
 			"by specifying a proper ID, or use the > ID to get new messages. The " + id + " ID would just return an empty result set.")
 	case id == ">" && !q.grouped:
-		err = replyError("ERR The > ID can be specified only when calling XREADGROUP using the GROUP <group> <consumer> option.")
+		err = engine.Error("ERR The > ID can be specified only when calling XREADGROUP using the GROUP <group> <consumer> option.")
 	case id == ">":
 		g := p.group
-		p.after, p.untold = g.lastDelivered, g.lastDelivered.before(p.lost) && g.told == 0
-		if !p.fed || g.spared != p.lost || p.untold && p.unread().count() == 0 {
-			err = p.errGap(p.after, "XGROUP SETID to 0 goes on from the oldest that is left")
+		p.after, p.untold = g.LastDelivered, g.LastDelivered.Before(p.Lost) && g.Told == 0
+		if !p.Fed || g.Spared != p.Lost || p.untold && p.unread().Count() == 0 {
+			err = p.ErrGap(p.after, "XGROUP SETID to 0 goes on from the oldest that is left")
 		}
 	case id == "$":
-		p.after = p.lastID
-	case id == "+" && p.length > 0 && p.fed: // where an erasure takes an ID too
-		p.after = p.topID().previous()
-	case id == "+" && p.length > 0:
-		p.after = p.lastID.previous()
+		p.after = p.LastID
+	case id == "+" && p.Length > 0 && p.Fed: // where an erasure takes an ID too
+		p.after = p.TopID().Previous()
+	case id == "+" && p.Length > 0:
+		p.after = p.LastID.Previous()
 	case id != "+":
 		p.after, err = parseID(q.ids[i], 0)
-		if p.history = q.grouped; !p.history && err == nil && !p.after.zero() {
-			err = p.errGap(p.after, "XRANGE has any that are left, and a read after that ID goes on")
+		if p.history = q.grouped; !p.history && err == nil && !p.after.Zero() {
+			err = p.ErrGap(p.after, "XRANGE has any that are left, and a read after that ID goes on")
 		} else if !p.history {
-			p.after = p.start()
-			p.untold = p.after.before(p.lost)
+			p.after = p.Start()
+			p.untold = p.after.Before(p.Lost)
 		}
 	}
 	return p, err
 }
 
-func (p *position) unread() rows {
+func (p *position) unread() engine.Rows {
 	if p.untold {
-		return p.between(entryRows, p.after.next(), p.lost)
+		return p.Between(engine.EntryRows, p.after.Next(), p.Lost)
 	}
-	return p.stream.after(entryRows, p.after)
+	return p.After(engine.EntryRows, p.after)
 }
 
 // xread is XREAD and XREADGROUP. Like any command that can block, it leaves the waiting to the server.
@@ -138,20 +141,20 @@ func xread(r *Runner, args [][]byte) error {
 		if err != nil {
 			return err
 		}
-		unread := p.unread().first(q.count)
-		if p.fed {
-			unread, r.report.Consumed = p.withinReply(unread), q.grouped
+		unread := p.unread().First(q.count)
+		if p.Fed {
+			unread, r.Report.Consumed = p.WithinReply(unread), q.grouped
 		}
-		if p.history || unread.count() > 0 {
+		if p.history || unread.Count() > 0 {
 			served++
 			r.addKey(key)
 		}
 		if q.grouped {
 			p.serve(&q, unread)
-		} else if unread.count() > 0 {
+		} else if unread.Count() > 0 {
 			p.addEntries(unread)
 		}
-		r.closeObjects()
+		r.CloseObjects()
 	}
 	r.fillGap(header, func(out []byte, resp3 bool) []byte {
 		switch {
@@ -193,91 +196,91 @@ func (r *Runner) addKey(key []byte) {
 }
 
 // serve notes that a consumer has been seen, and gives it its entries if it has any.
-func (p *position) serve(q *streamRead, unread rows) {
+func (p *position) serve(q *streamRead, unread engine.Rows) {
 	c := p.attend(p.group, q.consumer)
 	switch {
 	case p.history:
-		p.redeliver(c, p.stream.after(c.owned(), p.after).first(q.count))
-	case p.fed && unread.count() > redeliveredEntries && p.stream.after(p.group.pending(), p.after).count() > 0:
-		p.deliver(c, unread.first(redeliveredEntries), q.noAck)
-	case unread.count() > 0:
+		p.redeliver(c, p.After(c.Owned(), p.after).First(q.count))
+	case p.Fed && unread.Count() > feeds.RedeliveredEntries && p.After(p.group.Pending(), p.after).Count() > 0:
+		p.deliver(c, unread.First(feeds.RedeliveredEntries), q.noAck)
+	case unread.Count() > 0:
 		p.deliver(c, unread, q.noAck)
 	}
-	p.store(c.row())
+	p.Store(c.Row())
 }
 
 // attend returns a consumer, new if need be, that has just been seen. The caller stores it.
-func (s *stream) attend(g *group, name []byte) *consumer {
-	c := s.consumer(g, name)
+func (s *stream) attend(g *engine.Group, name []byte) *engine.Consumer {
+	c := s.Consumer(g, name)
 	if c == nil {
-		c = &consumer{group: g, name: name, number: s.number(name), active: -1}
+		c = &engine.Consumer{Group: g, Name: name, Number: s.Number(name), Active: -1}
 	}
-	c.seen = s.r.earliest()
+	c.Seen = s.r.Earliest()
 	return c
 }
 
 // deliver replies with new entries, and makes them pending.
-func (s *stream) deliver(c *consumer, w rows, noAck bool) {
-	g, first := c.group, s.firstID()
-	ids := make([]streamID, 0, min(w.count(), MaxHomeSteps))
-	s.r.array(w.count())
-	s.each(w, func(e entry) {
-		id := idOf(e.name)
-		if g.entriesRead != unknownCount && !g.lastDelivered.before(first) && !s.hasGapFrom(g.lastDelivered) {
-			g.entriesRead++
+func (s *stream) deliver(c *engine.Consumer, w engine.Rows, noAck bool) {
+	g, first := c.Group, s.FirstID()
+	ids := make([]layout.StreamID, 0, min(w.Count(), engine.MaxHomeSteps))
+	s.r.array(w.Count())
+	s.Each(w, func(e layout.Entry) {
+		id := layout.IDOf(e.Name)
+		if g.EntriesRead != engine.UnknownCount && !g.LastDelivered.Before(first) && !s.hasGapFrom(g.LastDelivered) {
+			g.EntriesRead++
 		} else {
-			g.entriesRead = s.entriesUpTo(id, first)
+			g.EntriesRead = s.entriesUpTo(id, first)
 		}
-		g.lastDelivered, ids = id, append(ids, id)
+		g.LastDelivered, ids = id, append(ids, id)
 		s.addEntry(e)
 	})
-	g.placedAt = 0
-	if s.store(g.row()); noAck || len(ids) == 0 {
+	g.PlacedAt = 0
+	if s.Store(g.Row()); noAck || len(ids) == 0 {
 		return
 	}
-	c.active = c.seen
-	fresh := delivery{at: c.seen, count: 1, ownerID: c.number, owner: c.name}
-	if place := s.between(g.pending(), ids[0], g.lastDelivered); place.count() == 0 {
-		s.insertAll(place.from, g.pending(), ids, fresh.value())
-		s.insertAll(s.rankBefore(c.owned().at(ids[0])), c.owned(), ids, nil)
+	c.Active = c.Seen
+	fresh := engine.Delivery{At: c.Seen, Count: 1, OwnerID: c.Number, Owner: c.Name}
+	if place := s.Between(g.Pending(), ids[0], g.LastDelivered); place.Count() == 0 {
+		s.insertAll(place.From, g.Pending(), ids, fresh.Value())
+		s.insertAll(s.RankBefore(c.Owned().At(ids[0])), c.Owned(), ids, nil)
 		return
 	}
 	for _, id := range ids { // XGROUP SETID has turned the group back
-		d, _ := s.delivery(g, id)
-		d.at, d.count = fresh.at, fresh.count
-		s.assign(d, c)
+		d, _ := s.Delivery(g, id)
+		d.At, d.Count = fresh.At, fresh.Count
+		s.Assign(d, c)
 	}
 }
 
-func (s *stream) insertAll(rank int, c section, ids []streamID, value []byte) {
-	if len(ids)*(streamIDBytes+len(value)) > s.r.writeLimit {
-		s.r.exceed(errWriteTooLarge)
+func (s *stream) insertAll(rank int, c engine.Section, ids []layout.StreamID, value []byte) {
+	if len(ids)*(layout.StreamIDBytes+len(value)) > s.r.WriteLimit {
+		s.r.Exceed(engine.ErrWriteTooLarge)
 		return
 	}
-	add, name := page(s.r.value[:0]), c.at(streamID{})
+	add, name := layout.Page(s.r.ValueBuffer[:0]), c.At(layout.StreamID{})
 	for _, id := range ids {
-		add = add.append(entry{id.appendTo(name[:len(c)]), value})
+		add = add.Append(layout.Entry{Name: id.AppendTo(name[:len(c)]), Value: value})
 	}
-	s.r.value = add
-	s.edit(rows{rank, rank}, add)
+	s.r.ValueBuffer = add
+	s.Edit(engine.Rows{From: rank, To: rank}, add)
 }
 
 // redeliver replies with some of a consumer's pending entries.
-func (s *stream) redeliver(c *consumer, owned rows) {
+func (s *stream) redeliver(c *engine.Consumer, owned engine.Rows) {
 	r := s.r
-	if s.fed {
-		owned = owned.first(redeliveredEntries)
+	if s.Fed {
+		owned = owned.First(feeds.RedeliveredEntries)
 	}
 	n, header := 0, r.leaveGap()
 	defer r.fillGap(header, func(out []byte, _ bool) []byte { return resp.AppendArray(out, n) })
-	for _, id := range s.ids(owned) {
-		if s.fed && len(r.out)-header.out >= feedReplyBytes {
+	for _, id := range s.IDs(owned) {
+		if s.Fed && len(r.out)-header.out >= feeds.FeedReplyBytes {
 			break
 		}
-		name := entryRows.at(id)
-		fields, _, found := s.row(name)
-		if n++; !found && s.fed {
-			s.refuseLostDelivery(id)
+		name := engine.EntryRows.At(id)
+		fields, _, found := s.Row(name)
+		if n++; !found && s.Fed {
+			s.RefuseLostDelivery(id)
 		}
 		if !found {
 			r.array(2)
@@ -285,32 +288,32 @@ func (s *stream) redeliver(c *consumer, owned rows) {
 			r.addShaped(resp.AppendNullArray)
 			continue
 		}
-		s.addEntry(entry{name, fields})
-		d, _ := s.delivery(c.group, id)
-		d.at, d.count = c.seen, d.count+1
-		s.assign(d, c)
+		s.addEntry(layout.Entry{Name: name, Value: fields})
+		d, _ := s.Delivery(c.Group, id)
+		d.At, d.Count = c.Seen, d.Count+1
+		s.Assign(d, c)
 	}
 }
 
 // hasGapFrom reports whether XDEL has removed an entry from an ID on.
-func (s *stream) hasGapFrom(id streamID) bool {
-	return s.length > 0 && !s.maxDeleted.zero() && !s.maxDeleted.before(id)
+func (s *stream) hasGapFrom(id layout.StreamID) bool {
+	return s.Length > 0 && !s.MaxDeleted.Zero() && !s.MaxDeleted.Before(id)
 }
 
 // entriesUpTo returns how many entries were ever added up to an ID, where Valkey can tell that
-// without counting. It takes the stream's firstID.
-func (s *stream) entriesUpTo(id, first streamID) int64 {
+// without counting. It takes the stream's FirstID.
+func (s *stream) entriesUpTo(id, first layout.StreamID) int64 {
 	switch {
-	case s.added == 0 || s.length == 0 && !s.lastID.before(id):
-		return s.added
-	case !id.zero() && id.before(s.maxDeleted), s.lastID.before(id):
-		return unknownCount
-	case id == s.lastID:
-		return s.added
-	case !s.maxDeleted.zero() && !s.maxDeleted.before(first), first.before(id):
-		return unknownCount
+	case s.Added == 0 || s.Length == 0 && !s.LastID.Before(id):
+		return s.Added
+	case !id.Zero() && id.Before(s.MaxDeleted), s.LastID.Before(id):
+		return engine.UnknownCount
+	case id == s.LastID:
+		return s.Added
+	case !s.MaxDeleted.Zero() && !s.MaxDeleted.Before(first), first.Before(id):
+		return engine.UnknownCount
 	case id == first:
-		return s.added - int64(s.length) + 1
+		return s.Added - int64(s.Length) + 1
 	}
-	return s.added - int64(s.length)
+	return s.Added - int64(s.Length)
 }

@@ -5,13 +5,15 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+
+	"github.com/homestead-db/homestead/internal/data/engine"
 )
 
 func TestApproximateTrimKeepsUnderABatchMore(t *testing.T) {
 	h := newHome(t)
 	for i := 1; i <= 1000; i++ {
 		h.check("xadd {p}s maxlen ~ 250 * f v", fmt.Sprintf("$%d 1800000000000-%d", 14+len(fmt.Sprint(i-1)), i-1))
-		if n := int(h.do("xlen {p}s").Int); n < min(i, 250) || n >= 250+trimBatch {
+		if n := int(h.do("xlen {p}s").Int); n < min(i, 250) || n >= 250+engine.TrimBatch {
 			t.Fatalf("%d entries are left of %d", n, i)
 		}
 	}
@@ -61,8 +63,8 @@ func TestAStreamSurvivesConversion(t *testing.T) {
 	h.env.Seed++
 	h.pending.Begin(&h.tx, h.slot)
 	r.begin(&h.tx, h.env, nil, false)
-	r.open([]byte("{p}copy")).fillStream(r.open([]byte("{p}s")).streamValue())
-	r.closeObjects()
+	r.Open([]byte("{p}copy")).FillStream(r.Open([]byte("{p}s")).StreamValue())
+	r.CloseObjects()
 	r.end()
 	effects := h.pending.Commit(&h.tx, h.env.Seed, nil)
 	if err := cmp.Or(h.tx.End(), h.shard.Apply(effects)); err != nil {
@@ -104,7 +106,7 @@ func TestStreamCommandsCanBeCutShortAtAnyStep(t *testing.T) {
 		"xinfo stream {p}s; xinfo stream {p}s full; xinfo groups {p}s; xinfo consumers {p}s g; copy {p}s {p}t; dump {p}s", ";") {
 		for steps := 1; steps < 150; steps++ {
 			env := h.env
-			env.Brevity = Brevity{steps, 1 << 20}
+			env.Brevity = engine.Brevity{Steps: steps, Bytes: 1 << 20}
 			h.pending.Begin(&h.tx, h.slot)
 			reply, report := h.runner.Run(program(Single, command), &h.tx, env, nil)
 			h.tx.Rollback(0)

@@ -3,14 +3,17 @@ package command
 import (
 	"math"
 	"strconv"
+
+	"github.com/homestead-db/homestead/internal/data/engine"
+	"github.com/homestead-db/homestead/internal/data/layout"
 )
 
 func get(r *Runner, args [][]byte) error {
-	o, err := r.openAs(args[1], stringKind)
+	o, err := r.OpenAs(args[1], layout.StringKind)
 	if err != nil {
 		return err
 	}
-	return r.optional(o.text(), o.exists)
+	return r.optional(o.Text(), o.Exists)
 }
 
 // stringOptions are the options of SET and GETEX.
@@ -32,20 +35,20 @@ func parseStringOptions(args [][]byte, forSet bool) (s stringOptions, err error)
 		case isUnit && hasValue && !s.keepTTL && !s.persist && (!s.timed || s.unit == unit):
 			i++
 			s.timed, s.time, s.unit = true, args[i], unit
-		case !forSet && is(word, "persist") && !s.timed:
+		case !forSet && engine.Is(word, "persist") && !s.timed:
 			s.persist = true
 		case !forSet:
 			return s, errSyntax
-		case is(word, "nx") && !s.xx && !s.ifEqual:
+		case engine.Is(word, "nx") && !s.xx && !s.ifEqual:
 			s.nx = true
-		case is(word, "xx") && !s.nx && !s.ifEqual:
+		case engine.Is(word, "xx") && !s.nx && !s.ifEqual:
 			s.xx = true
-		case is(word, "ifeq") && hasValue && !s.nx && !s.xx && !s.ifEqual:
+		case engine.Is(word, "ifeq") && hasValue && !s.nx && !s.xx && !s.ifEqual:
 			i++
 			s.ifEqual, s.expected = true, args[i]
-		case is(word, "get"):
+		case engine.Is(word, "get"):
 			s.get = true
-		case is(word, "keepttl") && !s.timed:
+		case engine.Is(word, "keepttl") && !s.timed:
 			s.keepTTL = true
 		default:
 			return s, errSyntax
@@ -75,21 +78,21 @@ func (r *Runner) setWith(key, value []byte, s *stringOptions) error {
 	if err != nil {
 		return err
 	}
-	o := r.open(key)
-	if (s.get || s.ifEqual) && o.exists && o.kind != stringKind {
-		return errWrongType
+	o := r.Open(key)
+	if (s.get || s.ifEqual) && o.Exists && o.Kind != layout.StringKind {
+		return engine.ErrWrongType
 	}
 	if s.get {
-		r.addOptional(o.text(), o.exists)
+		r.addOptional(o.Text(), o.Exists)
 	}
-	refused := s.nx && o.exists || (s.xx || s.ifEqual) && !o.exists || s.ifEqual && !o.equals(s.expected)
+	refused := s.nx && o.Exists || (s.xx || s.ifEqual) && !o.Exists || s.ifEqual && !o.Equals(s.expected)
 	if !refused {
-		oldDeadline := o.deadline
-		o.setText(value)
+		oldDeadline := o.Deadline
+		o.SetText(value)
 		if s.timed {
-			o.expireAt(deadline)
+			o.ExpireAt(deadline)
 		} else if s.keepTTL {
-			o.deadline = oldDeadline
+			o.Deadline = oldDeadline
 		}
 	}
 	switch {
@@ -112,12 +115,12 @@ func getset(r *Runner, args [][]byte) error {
 }
 
 func getdel(r *Runner, args [][]byte) error {
-	o, err := r.openAs(args[1], stringKind)
+	o, err := r.OpenAs(args[1], layout.StringKind)
 	if err != nil {
 		return err
 	}
-	r.addOptional(o.text(), o.exists)
-	o.remove()
+	r.addOptional(o.Text(), o.Exists)
+	o.Remove()
 	return nil
 }
 
@@ -130,28 +133,28 @@ func getex(r *Runner, args [][]byte) error {
 	if err != nil {
 		return err
 	}
-	o, err := r.openAs(args[1], stringKind)
+	o, err := r.OpenAs(args[1], layout.StringKind)
 	switch {
 	case err != nil:
 		return err
-	case !o.exists:
+	case !o.Exists:
 		return r.null()
 	case s.timed:
-		o.expireAt(deadline)
+		o.ExpireAt(deadline)
 	case s.persist:
-		o.persist()
+		o.Persist()
 	}
-	return r.bulk(o.text())
+	return r.bulk(o.Text())
 }
 
 func delifeq(r *Runner, args [][]byte) error {
-	o, err := r.openAs(args[1], stringKind)
+	o, err := r.OpenAs(args[1], layout.StringKind)
 	if err != nil {
 		return err
 	}
-	equal := o.exists && o.equals(args[2])
+	equal := o.Exists && o.Equals(args[2])
 	if equal {
-		o.remove()
+		o.Remove()
 	}
 	return r.boolean(equal)
 }
@@ -159,12 +162,12 @@ func delifeq(r *Runner, args [][]byte) error {
 func mget(r *Runner, args [][]byte) error {
 	r.array(len(args) - 1)
 	for _, key := range args[1:] {
-		if o := r.open(key); o.kind == stringKind {
-			r.addBulk(o.text())
+		if o := r.Open(key); o.Kind == layout.StringKind {
+			r.addBulk(o.Text())
 		} else {
 			r.addOptional(nil, false)
 		}
-		r.closeObjects()
+		r.CloseObjects()
 	}
 	return nil
 }
@@ -183,7 +186,7 @@ func setnx(r *Runner, args [][]byte) error {
 		return errArity(r.command.Name)
 	}
 	for i := 1; i < len(args); i += 2 {
-		if r.versionOf(args[i]) != 0 {
+		if r.VersionOf(args[i]) != 0 {
 			return r.boolean(false)
 		}
 	}
@@ -193,26 +196,26 @@ func setnx(r *Runner, args [][]byte) error {
 
 func (r *Runner) setPairs(pairs [][]byte) {
 	for i := 0; i < len(pairs); i += 2 {
-		r.open(pairs[i]).setText(pairs[i+1])
-		r.closeObjects()
+		r.Open(pairs[i]).SetText(pairs[i+1])
+		r.CloseObjects()
 	}
 }
 
 func appendString(r *Runner, args [][]byte) error {
-	o, err := r.openAs(args[1], stringKind)
+	o, err := r.OpenAs(args[1], layout.StringKind)
 	if err != nil {
 		return err
 	}
-	o.overwrite(int64(o.size()), args[2])
-	return r.count(o.size())
+	o.Overwrite(int64(o.Size()), args[2])
+	return r.count(o.Size())
 }
 
 func strlen(r *Runner, args [][]byte) error {
-	o, err := r.openAs(args[1], stringKind)
+	o, err := r.OpenAs(args[1], layout.StringKind)
 	if err != nil {
 		return err
 	}
-	return r.count(o.size())
+	return r.count(o.Size())
 }
 
 func getrange(r *Runner, args [][]byte) error {
@@ -220,7 +223,7 @@ func getrange(r *Runner, args [][]byte) error {
 	if err != nil {
 		return err
 	}
-	o, err := r.openAs(args[1], stringKind)
+	o, err := r.OpenAs(args[1], layout.StringKind)
 	if err != nil {
 		return err
 	}
@@ -228,33 +231,34 @@ func getrange(r *Runner, args [][]byte) error {
 		return r.bulk(nil)
 	}
 	// Unlike a list's range, one that ends before the start has the first byte.
-	from, n := span(start, max(end, -int64(o.size())), o.size())
-	return r.bulk(o.substring(from, from+n))
+	from, n := engine.Span(start, max(end, -int64(o.Size())), o.Size())
+	return r.bulk(o.Substring(from, from+n))
 }
 
 func setrange(r *Runner, args [][]byte) error {
-	offset, ok := parseInt(args[2])
+	offset, ok := engine.ParseInt(args[2])
 	if !ok {
 		return errNotInteger
 	}
 	if offset < 0 {
-		return replyError("ERR offset is out of range")
+		return engine.Error("ERR offset is out of range")
 	}
-	o, err := r.openAs(args[1], stringKind)
+	o, err := r.OpenAs(args[1], layout.StringKind)
 	if err != nil {
 		return err
 	}
 	if len(args[3]) > 0 {
-		o.overwrite(offset, args[3])
+		o.Overwrite(offset, args[3])
 	}
-	return r.count(o.size())
+	return r.count(o.Size())
 }
 
 func incr(r *Runner, args [][]byte) error { return r.addToCounter(args[1], 1) }
+
 func decr(r *Runner, args [][]byte) error { return r.addToCounter(args[1], -1) }
 
 func incrby(r *Runner, args [][]byte) error {
-	n, ok := parseInt(args[2])
+	n, ok := engine.ParseInt(args[2])
 	if !ok {
 		return errNotInteger
 	}
@@ -262,23 +266,23 @@ func incrby(r *Runner, args [][]byte) error {
 }
 
 func decrby(r *Runner, args [][]byte) error {
-	n, ok := parseInt(args[2])
+	n, ok := engine.ParseInt(args[2])
 	switch {
 	case !ok:
 		return errNotInteger
 	case n == math.MinInt64:
-		return replyError("ERR decrement would overflow")
+		return engine.Error("ERR decrement would overflow")
 	}
 	return r.addToCounter(args[1], -n)
 }
 
 // openCounter opens a key that must hold an integer. A missing one holds zero.
-func (r *Runner) openCounter(key []byte) (*object, int64, error) {
-	o, err := r.openAs(key, stringKind)
-	if err != nil || !o.exists {
+func (r *Runner) openCounter(key []byte) (*engine.Object, int64, error) {
+	o, err := r.OpenAs(key, layout.StringKind)
+	if err != nil || !o.Exists {
 		return o, 0, err
 	}
-	n, ok := parseInt(o.payload)
+	n, ok := engine.ParseInt(o.Payload)
 	if !ok {
 		return nil, 0, errNotInteger
 	}
@@ -294,16 +298,16 @@ func (r *Runner) addToCounter(key []byte, increment int64) error {
 	if !ok {
 		return errOverflow
 	}
-	o.setPayload(strconv.AppendInt(r.digits[:0], n, 10))
+	o.SetPayload(strconv.AppendInt(r.Digits[:0], n, 10))
 	return r.integer(n)
 }
 
 func incrbyfloat(r *Runner, args [][]byte) error {
-	o, err := r.openAs(args[1], stringKind)
+	o, err := r.OpenAs(args[1], layout.StringKind)
 	if err != nil {
 		return err
 	}
-	old, oldOK := r.parseStoredExtended(o.payload, o.exists)
+	old, oldOK := r.parseStoredExtended(o.Payload, o.Exists)
 	increment, ok := parseExtended(args[2])
 	if !oldOK || !ok {
 		return errNotFloat
@@ -312,7 +316,7 @@ func incrbyfloat(r *Runner, args [][]byte) error {
 	if err != nil {
 		return err
 	}
-	o.setPayload(sum)
+	o.SetPayload(sum)
 	return r.bulk(sum)
 }
 

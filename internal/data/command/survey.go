@@ -9,15 +9,17 @@ import (
 	"github.com/homestead-db/homestead/internal/base/partition"
 	"github.com/homestead-db/homestead/internal/base/resp"
 	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/data/engine"
+	"github.com/homestead-db/homestead/internal/data/layout"
+	"github.com/homestead-db/homestead/internal/data/restores"
 	"github.com/homestead-db/homestead/internal/storage/store"
 )
 
+const errScanFenced engine.Error = "TRYAGAIN: a partition at this cursor is being restored; `homestead status` names it"
+
 // This file is SCAN, whose cursor is a slot and then a hash within it.
 const (
-	cursorSlotShift = 8 * hashBytes
-	hashesEnd       = 1 << cursorSlotShift
-	// groupHashes are those that a partition's keys may have.
-	groupHashes = hashesEnd - groupMask
+	cursorSlotShift = 8 * layout.HashBytes
 	// maxScanSlots caps the slots of one step, and maxScanBytes the values that it reads.
 	maxScanSlots = 1024
 	maxScanBytes = 4 << 20
@@ -42,11 +44,11 @@ type survey struct {
 type visit struct {
 	hash uint64
 	key  []byte
-	record
+	layout.Record
 }
 
 func (v *visit) surcharge(r *Runner) (bytes int) {
-	if v.due(r.env.NowMillis) {
+	if v.Due(r.Env.NowMillis) {
 		return overdueBytes
 	}
 	return 0
@@ -71,7 +73,7 @@ func newSurvey(args [][]byte) (s survey, err error) {
 		return s, errCursor
 	}
 	s.slot, s.hash, s.bytesLeft = topology.Slot(cursor>>cursorSlotShift), cursor&math.MaxUint32, maxScanBytes
-	s.scanOptions, err = parseScanOptions(args[2:], noKind)
+	s.scanOptions, err = parseScanOptions(args[2:], layout.NoKind)
 	if name, ok := PartitionOfPattern(s.pattern); ok {
 		s.confine(name)
 	}
@@ -80,8 +82,8 @@ func newSurvey(args [][]byte) (s survey, err error) {
 
 // confine skips all that lies before and after a partition's keys.
 func (s *survey) confine(name []byte) {
-	slot, first := partition.Slot(name), uint64(groupOf(name))
-	s.tagEnd = first + groupHashes
+	slot, first := partition.Slot(name), uint64(layout.GroupOf(name))
+	s.tagEnd = first + layout.GroupHashes
 	switch {
 	case s.slot < slot:
 		s.hash = first
@@ -112,7 +114,7 @@ func PartitionOfPattern(pattern []byte) (name []byte, ok bool) {
 // step also ends after any slot once late says so.
 func (r *Runner) Survey(p *Program, sh *store.Bank, slots topology.SlotRange, nowMillis int64, late func() bool, reply []byte) ([]byte, error) {
 	if len(p.Commands) != 1 {
-		return resp.AppendError(reply, errMalformed.Error()), nil
+		return resp.AppendError(reply, engine.ErrMalformed.Error()), nil
 	}
 	s, err := newSurvey(p.Commands[0])
 	if err == nil && (s.slot < slots.First || s.slot >= slots.End) {
@@ -121,7 +123,9 @@ func (r *Runner) Survey(p *Program, sh *store.Bank, slots topology.SlotRange, no
 	if err != nil {
 		return resp.AppendError(reply, err.Error()), nil
 	}
-	r.run = run{env: Env{NowMillis: nowMillis}, out: reply, outStart: len(reply), stepsLeft: MaxReadSteps, replyLimit: MaxReplyBytes}
+	r.run = run{out: reply, outStart: len(reply)}
+	r.Reset()
+	r.Env.NowMillis, r.StepsLeft, r.ReplyLimit = nowMillis, engine.MaxReadSteps, engine.MaxReplyBytes
 	defer r.end()
 	var tx store.Tx
 	for end := min(slots.End, s.slot+maxScanSlots); s.slot < end && s.count > 0 && s.bytesLeft > 0; {
@@ -142,8 +146,8 @@ func (r *Runner) Survey(p *Program, sh *store.Bank, slots topology.SlotRange, no
 		}
 	}
 	r.finishScan(len(reply), elements, uint64(s.slot%topology.Slots)<<cursorSlotShift|s.hash, s.found)
-	if r.refusal != nil {
-		return resp.AppendError(reply, r.refusal.Error()), nil
+	if r.Refusal != nil {
+		return resp.AppendError(reply, r.Refusal.Error()), nil
 	}
 	return r.out, nil
 }
@@ -151,18 +155,18 @@ func (r *Runner) Survey(p *Program, sh *store.Bank, slots topology.SlotRange, no
 // scanSlot advances to the next slot, or until the count runs out.
 func (s *survey) scanSlot(r *Runner, tx *store.Tx) {
 	end := s.visitTiers(r, tx)
-	if meetsFence(tx, s.hash, end) {
-		r.refuse(errScanFenced)
+	if restores.MeetsFence(tx, s.hash, end) {
+		r.Refuse(errScanFenced)
 	}
 	for i := range s.visits {
 		v := &s.visits[i]
 		if v.hash >= end {
 			continue
 		}
-		s.count, s.bytesLeft = s.count-visitCost(v.key), s.bytesLeft-len(v.payload)-v.surcharge(r)
+		s.count, s.bytesLeft = s.count-visitCost(v.key), s.bytesLeft-len(v.Payload)-v.surcharge(r)
 		switch {
 		case partition.Hidden(s.slot, v.key) || !s.wants(r, v):
-		case v.due(r.env.NowMillis):
+		case v.Due(r.Env.NowMillis):
 			s.overdue = append(s.overdue, bytes.Clone(v.key))
 		default:
 			r.addBulk(v.key)
@@ -172,7 +176,7 @@ func (s *survey) scanSlot(r *Runner, tx *store.Tx) {
 	switch s.hash = end; end {
 	case s.tagEnd:
 		s.slot, s.hash = topology.Slots, 0
-	case hashesEnd:
+	case layout.HashesEnd:
 		s.slot, s.hash = s.slot+1, 0
 	}
 }
@@ -180,41 +184,33 @@ func (s *survey) scanSlot(r *Runner, tx *store.Tx) {
 // visitTiers notes the next keys, and returns the hash before which it has them all. It goes equally far
 // in both tiers, so a key that moves from one to the other is still seen once.
 func (s *survey) visitTiers(r *Runner, tx *store.Tx) (end uint64) {
-	end = cmp.Or(s.tagEnd, hashesEnd)
+	end = cmp.Or(s.tagEnd, layout.HashesEnd)
 	if s.visits = s.visits[:0]; s.hash < end {
-		tx.Scan(store.Records, hashBound(s.hash), hashBound(end), s.visitor(r, &end, (*record).parse))
-		tx.ScanHistory(hashBound(s.hash), hashBound(end), s.visitor(r, &end, (*record).parseHead))
+		tx.Scan(store.Records, layout.HashBound(s.hash), layout.HashBound(end), s.visitor(r, &end, (*layout.Record).Parse))
+		tx.ScanHistory(layout.HashBound(s.hash), layout.HashBound(end), s.visitor(r, &end, (*layout.Record).ParseHead))
 	}
 	return end
 }
 
 func (s *survey) wants(r *Runner, v *visit) bool {
-	return (!s.typed || is(s.typeName, kindNames[v.kind])) && s.admits(r, v.key)
+	return (!s.typed || engine.Is(s.typeName, layout.KindNames[v.Kind])) && s.admits(r, v.key)
 }
 
 // visitor returns a function that notes one tier's keys. Once it has had enough it lowers
 // end, but never to between keys that share a hash.
-func (s *survey) visitor(r *Runner, end *uint64, parse func(*record, []byte) bool) func(storeKey, stored []byte) bool {
+func (s *survey) visitor(r *Runner, end *uint64, parse func(*layout.Record, []byte) bool) func(storeKey, stored []byte) bool {
 	count, bytesLeft, last := s.count, s.bytesLeft, s.hash
 	return func(storeKey, stored []byte) bool {
-		v := visit{hash: uint64(binary.BigEndian.Uint32(storeKey)), key: storeKey[hashBytes:]}
+		v := visit{hash: uint64(binary.BigEndian.Uint32(storeKey)), key: storeKey[layout.HashBytes:]}
 		if v.hash != last && (count <= 0 || bytesLeft <= 0) {
 			*end = v.hash
 			return false
 		}
-		if listed := store.Unfit(stored) && !s.typed; !listed && !parse(&v.record, stored) { // a lost value's key still exists
-			r.refuse(errDamaged)
+		if listed := store.Unfit(stored) && !s.typed; !listed && !parse(&v.Record, stored) { // a lost value's key still exists
+			r.Refuse(engine.ErrDamaged)
 		}
 		count, bytesLeft, last = count-visitCost(v.key), bytesLeft-len(stored)-v.surcharge(r), v.hash
 		s.visits = append(s.visits, v)
 		return true
 	}
-}
-
-// hashBound returns the first store key with a hash.
-func hashBound(hash uint64) []byte {
-	if hash == hashesEnd {
-		return nil
-	}
-	return binary.BigEndian.AppendUint32(nil, uint32(hash))
 }

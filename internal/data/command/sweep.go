@@ -5,6 +5,7 @@ import (
 
 	"github.com/homestead-db/homestead/internal/base/partition"
 	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/data/layout"
 	"github.com/homestead-db/homestead/internal/storage/store"
 )
 
@@ -17,9 +18,9 @@ type SweepCursor struct {
 // OverdueKeys looks for those. It visits about limit entries and slots, and starts over when it
 // reaches the shard's end.
 func OverdueKeys(sh *store.Bank, slots topology.SlotRange, from *SweepCursor, limit int, nowMillis int64) (keys [][]byte, err error) {
-	first, end := appendDeadlineKey(nil, 0, nil), appendDeadlineKey(nil, nowMillis, nil)
+	first, end := layout.AppendDeadlineKey(nil, 0, nil), layout.AppendDeadlineKey(nil, nowMillis, nil)
 	err = sweepWalk{sh, slots, limit}.advance(from, store.Members, first, end, func(key, _ []byte) {
-		keys = append(keys, bytes.Clone(key[deadlineBytes:]))
+		keys = append(keys, bytes.Clone(key[layout.DeadlineBytes:]))
 	})
 	return keys, err
 }
@@ -51,12 +52,12 @@ func VacantPartitions(sh *store.Bank, slots topology.SlotRange, from *SweepCurso
 // occupied reports whether a partition has any key.
 func occupied(tx *store.Tx, slot topology.Slot, name []byte) (found bool) {
 	visit := func(key, _ []byte) bool {
-		owner, _ := Owner(slot, store.Records, key)
+		owner, _ := layout.Owner(slot, store.Records, key)
 		found = bytes.Equal(owner, name)
 		return !found
 	}
-	group := uint64(groupOf(name))
-	from, to := hashBound(group), hashBound(group+groupHashes)
+	group := uint64(layout.GroupOf(name))
+	from, to := layout.HashBound(group), layout.HashBound(group+layout.GroupHashes)
 	if tx.Scan(store.Records, from, to, visit); !found {
 		tx.ScanHistory(from, to, visit)
 	}

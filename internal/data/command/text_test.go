@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/homestead-db/homestead/internal/data/engine"
 	"github.com/homestead-db/homestead/internal/storage/store"
 )
 
@@ -14,7 +15,7 @@ func TestStringAgreesWithASlice(t *testing.T) {
 	h, random := newHome(t), rand.New(rand.NewPCG(5, 6))
 	// Most sizes and offsets are at a chunk's edge, or beside it.
 	size := func() int {
-		return max(random.IntN(5)*chunkBytes+[]int{-1, 0, 1, random.IntN(chunkBytes)}[random.IntN(4)], 1)
+		return max(random.IntN(5)*engine.ChunkBytes+[]int{-1, 0, 1, random.IntN(engine.ChunkBytes)}[random.IntN(4)], 1)
 	}
 	var model []byte
 	for step := range 2000 {
@@ -23,7 +24,7 @@ func TestStringAgreesWithASlice(t *testing.T) {
 			value[i] = byte('a' + (step+i)%26)
 		}
 		switch choice := random.IntN(10); {
-		case choice == 0 || len(model) == 0 || len(model) > 12*chunkBytes:
+		case choice == 0 || len(model) == 0 || len(model) > 12*engine.ChunkBytes:
 			h.check("set k "+string(value), "+OK")
 			model = value
 		case choice < 4:
@@ -31,7 +32,7 @@ func TestStringAgreesWithASlice(t *testing.T) {
 			h.check("append k "+string(value), fmt.Sprint(":", len(model)))
 		case choice < 8:
 			offset := size() * (1 + random.IntN(2))
-			model = padded(model, offset+len(value))
+			model = engine.Padded(model, offset+len(value))
 			copy(model[offset:], value)
 			h.check(fmt.Sprint("setrange k ", offset, " ", string(value)), fmt.Sprint(":", len(model)))
 		case choice == 8:
@@ -61,7 +62,7 @@ func TestEditingALongStringDoesNotLogItAgain(t *testing.T) {
 	}
 	h.do("expire k 50")
 	for text, most := range map[string]int{
-		"expire k 100": 100, "persist k": 100, "append k tail": chunkBytes + 100, "setrange k 70000 x": chunkBytes + 100,
+		"expire k 100": 100, "persist k": 100, "append k tail": engine.ChunkBytes + 100, "setrange k 70000 x": engine.ChunkBytes + 100,
 	} {
 		if reply := h.do(text); len(h.effects) > most || reply.IsError() {
 			t.Errorf("%s logged %d bytes, and gave %v", text, len(h.effects), reply)
@@ -71,7 +72,7 @@ func TestEditingALongStringDoesNotLogItAgain(t *testing.T) {
 
 func TestABriefRunPadsNoStringFar(t *testing.T) {
 	h := newHome(t)
-	h.do("set spread " + strings.Repeat("v", briefBytes/2))
+	h.do("set spread " + strings.Repeat("v", engine.BriefBytes/2))
 	for _, key := range []string{"new", "spread"} {
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+
+	"github.com/homestead-db/homestead/internal/data/engine"
 )
 
 func TestAProducerCanTrimALongStream(t *testing.T) {
@@ -15,7 +17,7 @@ func TestAProducerCanTrimALongStream(t *testing.T) {
 			h.expect(batch, "*1000 …")
 		}
 		h.expect(program(Multi, "xgroup create {p}s g 0; xreadgroup group g c count 3 streams {p}s >; expire {p}s 100"), "*3 +OK …")
-		for range 1 + kept/maxRewrittenMembers {
+		for range 1 + kept/engine.MaxRewrittenMembers {
 			h.check(fmt.Sprint("xadd {p}s maxlen ", kept, add), "$…")
 		}
 		h.expect(program(Multi, "xlen {p}s; ttl {p}s; xpending {p}s g"), fmt.Sprintf("*3 :%d :100 *4 :3 …", kept))

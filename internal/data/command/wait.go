@@ -7,7 +7,9 @@ import (
 	"time"
 
 	"github.com/homestead-db/homestead/internal/base/resp"
+	"github.com/homestead-db/homestead/internal/data/engine"
 	"github.com/homestead-db/homestead/internal/data/event"
+	"github.com/homestead-db/homestead/internal/data/layout"
 )
 
 // A Wait is what a blocked command waits for, and how long.
@@ -32,20 +34,20 @@ func WaitOf(spec *Spec, args [][]byte) (w Wait, blocks bool) {
 	if spec.Group == "stream" {
 		return streamWait(spec, args)
 	}
-	keys, k, timeout := spec.Keys(args, nil), listKind, args[len(args)-1]
+	keys, k, timeout := spec.Keys(args, nil), layout.ListKind, args[len(args)-1]
 	switch w.Takes = 1; {
 	case spec.KeyCount > 0:
 		timeout = args[1]
-		if count, ok := parseInt(args[len(args)-1]); ok { // which without COUNT is a word such as LEFT
+		if count, ok := engine.ParseInt(args[len(args)-1]); ok { // which without COUNT is a word such as LEFT
 			w.Takes = int(max(count, 1))
 		}
 	case spec.LastKey > 0: // the second is a destination
 		keys = keys[:1]
 	}
 	if spec.Group == "sorted-set" {
-		k = zsetKind
+		k = layout.ZsetKind
 	}
-	head := [][]byte{[]byte(kindNames[k])}
+	head := [][]byte{[]byte(layout.KindNames[k])}
 	w.divide(keys, maxParts, func(among []int) [][]byte { return appendAt(head, keys, among) })
 	var err error
 	w.Timeout, err = parseTimeout(timeout)
@@ -96,7 +98,7 @@ func NothingYet(reply []byte) bool {
 // PinIDs replaces each $ of an XREAD with the ID that it now stands for, so that the command can be run
 // again. It asks for those with a function that runs a read, and stops if that reports false.
 func PinIDs(args [][]byte, read func(args [][]byte) (reply []byte, ok bool)) bool {
-	if !is(args[0], "xread") {
+	if !engine.Is(args[0], "xread") {
 		return true
 	}
 	q, _ := parseStreamRead(args)
@@ -146,15 +148,15 @@ const everyone = math.MaxInt32
 
 // runReady replies with the number of commands that a Wait's Condition can now serve.
 func (r *Runner) runReady(condition [][]byte) error {
-	defer r.abandonObjects()
+	defer r.AbandonObjects()
 	if len(condition) < 2 {
-		return errMalformed
+		return engine.ErrMalformed
 	}
 	ready := 0
-	if k := slices.Index(kindNames[:], string(condition[0])); k >= 0 {
+	if k := slices.Index(layout.KindNames[:], string(condition[0])); k >= 0 {
 		for _, key := range condition[1:] {
-			if o := r.open(key); o.kind == kind(k) {
-				ready += o.count
+			if o := r.Open(key); o.Kind == layout.Kind(k) {
+				ready += o.Count
 			}
 		}
 		return r.count(ready)
@@ -162,13 +164,13 @@ func (r *Runner) runReady(condition [][]byte) error {
 	q, err := parseStreamRead(condition)
 	for i := range q.keys {
 		switch p, err := q.open(r, i); {
-		case err != nil && (q.grouped || p.stream != nil && (p.fed || p.lacksFeedOf(p.after))): // its stream, its group or its place has gone
+		case err != nil && (q.grouped || p.stream != nil && (p.Fed || p.LacksFeedOf(p.after))): // its stream, its group or its place has gone
 			ready = everyone
-		case err != nil || p.unread().count() == 0:
+		case err != nil || p.unread().Count() == 0:
 		case !q.grouped:
 			ready = everyone
 		default:
-			ready += 1 + (p.unread().count()-1)/orUnlimited(q.count)
+			ready += 1 + (p.unread().Count()-1)/orUnlimited(q.count)
 		}
 	}
 	if err != nil {

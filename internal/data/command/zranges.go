@@ -4,6 +4,9 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
+
+	"github.com/homestead-db/homestead/internal/data/engine"
+	"github.com/homestead-db/homestead/internal/data/layout"
 )
 
 // This file has the commands on ranges of a sorted set. Whatever a range is
@@ -30,7 +33,7 @@ type bound struct {
 
 func (b *bound) parse(by measure, word []byte) (ok bool) {
 	if by == byRank {
-		b.index, ok = parseInt(word)
+		b.index, ok = engine.ParseInt(word)
 		return ok
 	}
 	word, b.exclusive = bytes.CutPrefix(word, []byte("("))
@@ -54,13 +57,13 @@ func (b *bound) parse(by measure, word []byte) (ok bool) {
 }
 
 // rank counts the members below the bound, and with orEqual those at it too.
-func (b *bound) rank(o *object, by measure, orEqual bool) int {
-	return o.search(func(e entry) bool {
+func (b *bound) rank(o *engine.Object, by measure, orEqual bool) int {
+	return o.Search(func(e layout.Entry) bool {
 		order := -b.extreme
 		if by == byScore {
-			order = cmp.Compare(e.score(), b.score)
+			order = cmp.Compare(e.Score(), b.score)
 		} else if b.extreme == 0 {
-			order = bytes.Compare(e.name, b.name)
+			order = bytes.Compare(e.Name, b.name)
 		}
 		return order < 0 || order == 0 && orEqual
 	})
@@ -69,13 +72,13 @@ func (b *bound) rank(o *object, by measure, orEqual bool) int {
 // A selection is a range of a sorted set, and how to present it.
 type selection struct {
 	by         measure
-	dir        direction
+	dir        layout.Direction
 	withScores bool
 	// offset and limit narrow the range. A negative limit does not.
 	offset, limit int64
 }
 
-var boundErrors = [...]replyError{
+var boundErrors = [...]engine.Error{
 	byRank:  errNotInteger,
 	byScore: "ERR min or max is not a float",
 	byName:  "ERR min or max not valid string range item",
@@ -83,27 +86,27 @@ var boundErrors = [...]replyError{
 
 // open opens the sorted set in args[0], and finds the range that follows it:
 // n members, after skipping some in the selection's direction.
-func (s selection) open(r *Runner, args [][]byte) (o *object, skip, n int, err error) {
+func (s selection) open(r *Runner, args [][]byte) (o *engine.Object, skip, n int, err error) {
 	var low, high bound
 	if !low.parse(s.by, args[1]) || !high.parse(s.by, args[2]) {
 		return nil, 0, 0, boundErrors[s.by]
 	}
-	if o, err = r.openAs(args[0], zsetKind); err != nil {
+	if o, err = r.OpenAs(args[0], layout.ZsetKind); err != nil {
 		return nil, 0, 0, err
 	}
 	if s.by == byRank {
-		skip, n = span(low.index, high.index, o.count)
+		skip, n = engine.Span(low.index, high.index, o.Count)
 		return o, skip, n, nil
 	}
-	if s.dir == descending {
+	if s.dir == layout.Descending {
 		low, high = high, low
 	}
 	from, to := low.rank(o, s.by, low.exclusive), high.rank(o, s.by, !high.exclusive)
 	if s.offset < 0 || s.offset >= int64(to-from) {
 		return o, 0, 0, nil
 	}
-	if skip = from; s.dir == descending {
-		skip = o.count - to
+	if skip = from; s.dir == layout.Descending {
+		skip = o.Count - to
 	}
 	if n = to - from - int(s.offset); s.limit >= 0 {
 		n = min(n, int(s.limit))
@@ -117,18 +120,18 @@ func (s *selection) parse(options [][]byte, general, stores bool) (err error) {
 	s.limit = -1
 	for i := 0; i < len(options); i++ {
 		switch word := options[i]; {
-		case !stores && is(word, "withscores"):
+		case !stores && engine.Is(word, "withscores"):
 			s.withScores = true
-		case is(word, "limit") && i+2 < len(options):
+		case engine.Is(word, "limit") && i+2 < len(options):
 			if s.offset, s.limit, err = parseInts(options[i+1], options[i+2]); err != nil {
 				return err
 			}
 			i += 2
-		case general && s.dir == ascending && is(word, "rev"):
-			s.dir = descending
-		case general && s.by == byRank && is(word, "byscore"):
+		case general && s.dir == layout.Ascending && engine.Is(word, "rev"):
+			s.dir = layout.Descending
+		case general && s.by == byRank && engine.Is(word, "byscore"):
 			s.by = byScore
-		case general && s.by == byRank && is(word, "bylex"):
+		case general && s.by == byRank && engine.Is(word, "bylex"):
 			s.by = byName
 		default:
 			return errSyntax
@@ -136,9 +139,9 @@ func (s *selection) parse(options [][]byte, general, stores bool) (err error) {
 	}
 	switch {
 	case s.limit != -1 && s.by == byRank:
-		return replyError("ERR syntax error, LIMIT is only supported in combination with either BYSCORE or BYLEX")
+		return engine.Error("ERR syntax error, LIMIT is only supported in combination with either BYSCORE or BYLEX")
 	case s.withScores && s.by == byName:
-		return replyError("ERR syntax error, WITHSCORES not supported in combination with BYLEX")
+		return engine.Error("ERR syntax error, WITHSCORES not supported in combination with BYLEX")
 	}
 	return nil
 }
@@ -152,13 +155,13 @@ func (s selection) reply(r *Runner, args [][]byte, general bool) error {
 		return err
 	}
 	r.members(n, s.withScores)
-	o.visit(skip, n, s.dir, func(e entry) { r.addMember(zsetKind, e, s.withScores) })
+	o.Visit(skip, n, s.dir, func(e layout.Entry) { r.addMember(layout.ZsetKind, e, s.withScores) })
 	return nil
 }
 
 func zrange(r *Runner, args [][]byte) error { return selection{}.reply(r, args, true) }
 
-func zrangeBy(by measure, dir direction) handler {
+func zrangeBy(by measure, dir layout.Direction) handler {
 	return func(r *Runner, args [][]byte) error { return selection{by: by, dir: dir}.reply(r, args, false) }
 }
 
@@ -171,12 +174,12 @@ func zrangestore(r *Runner, args [][]byte) error {
 	if err != nil {
 		return err
 	}
-	var g gathering
-	o.walk(skip, s.dir, func(e entry) bool { return len(g.entries) < n && g.add(r, e) })
-	if s.dir == descending {
-		slices.Reverse(g.entries)
+	var g engine.Gathering
+	o.Walk(skip, s.dir, func(e layout.Entry) bool { return len(g.Entries) < n && g.Add(&r.Tx, e) })
+	if s.dir == layout.Descending {
+		slices.Reverse(g.Entries)
 	}
-	return r.replace(args[1], zsetKind, g.entries)
+	return r.replace(args[1], layout.ZsetKind, g.Entries)
 }
 
 func zcount(by measure) handler {
@@ -195,7 +198,7 @@ func zremrange(by measure) handler {
 		if err != nil {
 			return err
 		}
-		o.cut(rank, n)
+		o.Cut(rank, n)
 		return r.count(n)
 	}
 }

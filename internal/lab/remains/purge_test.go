@@ -15,6 +15,7 @@ import (
 	"github.com/homestead-db/homestead/internal/base/partition"
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/data/command"
+	"github.com/homestead-db/homestead/internal/data/engine"
 	"github.com/homestead-db/homestead/internal/storage/store"
 	"github.com/homestead-db/homestead/internal/storage/wal"
 )
@@ -67,7 +68,7 @@ func (s *shard) do(user, id string, words ...string) string {
 	pending := s.data.NewPending()
 	pending.Begin(&tx, partition.Slot([]byte(user)))
 	s.seed++
-	reply, _ := new(command.Runner).Run(&p, &tx, command.Env{Partition: []byte(user), NowMillis: s.now.UnixMilli(), Seed: s.seed}, nil)
+	reply, _ := new(command.Runner).Run(&p, &tx, engine.Env{Partition: []byte(user), NowMillis: s.now.UnixMilli(), Seed: s.seed}, nil)
 	effects := pending.Commit(&tx, 1, nil)
 	s.must(errors.Join(tx.End(), s.data.Apply(effects)))
 	return string(reply)

@@ -11,7 +11,7 @@ import (
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/core/cell"
 	"github.com/homestead-db/homestead/internal/core/clock"
-	"github.com/homestead-db/homestead/internal/data/command"
+	"github.com/homestead-db/homestead/internal/data/engine"
 	"github.com/homestead-db/homestead/internal/lab/history"
 )
 
@@ -200,7 +200,7 @@ func (t *timer) ask(via *process, kind call.Kind, once string, commands [][]stri
 			return
 		}
 		reply, _, err := resp.ParseReply(c.Reply)
-		if err == nil && mayAdd && reply.IsError() && reply.Code() == command.FullCode {
+		if err == nil && mayAdd && reply.IsError() && reply.Code() == engine.FullCode {
 			return
 		}
 		if err != nil || reply.IsError() {

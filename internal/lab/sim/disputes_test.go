@@ -12,6 +12,8 @@ import (
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/data/command"
+	"github.com/homestead-db/homestead/internal/data/engine"
+	datalayout "github.com/homestead-db/homestead/internal/data/layout"
 	"github.com/homestead-db/homestead/internal/storage/store"
 )
 
@@ -61,7 +63,7 @@ func (s *shopper) hasSaved(p *process) (saved bool) {
 	data, _, err := p.model().store.Reopen().Shard(s.cluster.SlotsOf(0))
 	s.expect(err == nil, "%v", err)
 	var tx store.Tx
-	err = data.Read(&tx, partition.Slot([]byte(s.name)), func() { _, _, saved = tx.Find(command.AppendRecordKey(nil, []byte(s.cart))) })
+	err = data.Read(&tx, partition.Slot([]byte(s.name)), func() { _, _, saved = tx.Find(datalayout.AppendRecordKey(nil, []byte(s.cart))) })
 	return saved && err == nil
 }
 
@@ -77,7 +79,7 @@ func (s *shopper) plant(nodes ...*process) {
 			var tx store.Tx
 			pending, set := data.NewPending(), programOf("SET", key, value)
 			pending.Begin(&tx, partition.Slot([]byte(s.name)))
-			new(command.Runner).Run(&set, &tx, command.Env{Partition: []byte(s.name)}, nil)
+			new(command.Runner).Run(&set, &tx, engine.Env{Partition: []byte(s.name)}, nil)
 			effects := pending.Commit(&tx, 1, nil)
 			err = errors.Join(err, tx.End(), data.Apply(effects))
 		}

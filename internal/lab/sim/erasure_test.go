@@ -9,6 +9,7 @@ import (
 
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/data/command"
+	"github.com/homestead-db/homestead/internal/data/engine"
 )
 
 const erasedText = "Tulip-Street"
@@ -32,7 +33,7 @@ func (e *eraser) insist(id, text string, then func(reply string)) {
 		}
 		p := command.Program{Mode: command.Atomic, Once: fmt.Append(nil, id, e.rounds)}
 		e.ask(pick(e.random, e.processes...), 0, call.Write, p, strings.ReplaceAll(text, "#", "{"+e.partition+"}"), func(reply []byte) {
-			if !answered && !bytes.HasPrefix(reply, []byte("-"+command.FullCode)) {
+			if !answered && !bytes.HasPrefix(reply, []byte("-"+engine.FullCode)) {
 				answered = true
 				then(string(reply))
 			}

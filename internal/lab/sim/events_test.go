@@ -20,7 +20,9 @@ import (
 	"github.com/homestead-db/homestead/internal/core/outbox"
 	"github.com/homestead-db/homestead/internal/core/stream"
 	"github.com/homestead-db/homestead/internal/data/command"
+	"github.com/homestead-db/homestead/internal/data/engine"
 	events "github.com/homestead-db/homestead/internal/data/event"
+	"github.com/homestead-db/homestead/internal/data/sends"
 	"github.com/homestead-db/homestead/internal/lab/knownbug"
 	"github.com/homestead-db/homestead/internal/lab/market"
 	"github.com/homestead-db/homestead/internal/storage/headroom"
@@ -194,7 +196,7 @@ func (b *bazaar) consume(consumer *market.Consumer, via *process) {
 	c := callOf(call.Write, consumer.Key, consumer.Next())
 	b.offer(via, c, func() {
 		reply, _, _ := resp.ParseReply(c.Reply)
-		failed := c.Outcome != call.Answered || strings.HasPrefix(string(c.Reply), "-"+command.FullCode)
+		failed := c.Outcome != call.Answered || strings.HasPrefix(string(c.Reply), "-"+engine.FullCode)
 		if failed {
 			consumer.Fail()
 		} else if err := consumer.Take(reply); b.broken == nil || err != nil && strings.Contains(b.broken.Error(), "GAP") {
@@ -403,9 +405,9 @@ func TestEveryMomentHasEachSendOnce(t *testing.T) {
 	})
 }
 
-func outboxesOf(data *store.Snapshot, slots topology.SlotRange) (sends []events.Send) {
-	_ = command.Outboxes(data, slots, func(s events.Send) { sends = append(sends, s) })
-	return sends
+func outboxesOf(data *store.Snapshot, slots topology.SlotRange) (all []events.Send) {
+	_ = sends.Outboxes(data, slots, func(s events.Send) { all = append(all, s) })
+	return all
 }
 
 // restoreTo replays what some readers have had by the rule of a restore, and delivers what is then in the outboxes.
@@ -431,7 +433,7 @@ func (b *bazaar) restoreTo(at stream.Date, readers []*streamReader) *market.Book
 		var tx store.Tx
 		pending := data.NewPending()
 		pending.Begin(&tx, partition.Slot(name))
-		out, _ := new(command.Runner).Run(&p, &tx, command.Env{Partition: name, NowMillis: time.Duration(at).Milliseconds(), Seed: b.random.Uint64()}, nil)
+		out, _ := new(command.Runner).Run(&p, &tx, engine.Env{Partition: name, NowMillis: time.Duration(at).Milliseconds(), Seed: b.random.Uint64()}, nil)
 		effects := pending.Commit(&tx, 1, nil)
 		reply, _, _ := resp.ParseReply(out)
 		return reply, errors.Join(tx.End(), data.Apply(effects))

@@ -18,6 +18,9 @@ import (
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/core/outbox"
 	"github.com/homestead-db/homestead/internal/data/command"
+	"github.com/homestead-db/homestead/internal/data/engine"
+	datalayout "github.com/homestead-db/homestead/internal/data/layout"
+	"github.com/homestead-db/homestead/internal/data/restores"
 	"github.com/homestead-db/homestead/internal/storage/store"
 )
 
@@ -65,7 +68,7 @@ func (f *refill) notePuts(tag string) {
 			}
 			data, _ := c.Snapshot()
 			err := data.Walk(slot, store.Records, nil, func(stored, value []byte) bool {
-				key, _ := command.UserKey(store.Records, stored)
+				key, _ := datalayout.UserKey(store.Records, stored)
 				f.puts[string(key)] = string(store.AppendPut(nil, store.Write{Slot: slot, Space: store.Records, Key: stored, Value: value}))
 				return true
 			})
@@ -91,7 +94,7 @@ func (f *refill) resume(next func() ([]*call.Call, bool)) {
 func (f *refill) insist(tag string, steps ...[]string) {
 	c := callOf(call.Write, tag, steps...)
 	c.Program.Mode, c.Program.Once = command.Atomic, fmt.Append(nil, f.nextStream())
-	for f.pause([]*call.Call{c}); c.Outcome != call.Answered || bytes.HasPrefix(c.Reply, []byte("-"+command.FullCode)); {
+	for f.pause([]*call.Call{c}); c.Outcome != call.Answered || bytes.HasPrefix(c.Reply, []byte("-"+engine.FullCode)); {
 		f.pause([]*call.Call{c})
 	}
 	f.expect(c.Reply[0] != '-', "a step of a restore gives %q", c.Reply)
@@ -122,17 +125,17 @@ func (f *refill) round(whole bool) {
 			f.insist(tag, append([]string{"HS.LOAD", tag, "1", "0", name, data}, deadline...))
 		}
 		if !whole {
-			step(command.LoadFence, "*")
+			step(restores.LoadFence, "*")
 		}
-		step(command.LoadClear, "*")
-		step(command.LoadPut, f.puts[tag+"a"])
-		step(command.LoadPut, f.puts[tag+"b"])
-		step(command.LoadUnfence, "")
+		step(restores.LoadClear, "*")
+		step(restores.LoadPut, f.puts[tag+"a"])
+		step(restores.LoadPut, f.puts[tag+"b"])
+		step(restores.LoadUnfence, "")
 	}
 	if whole {
 		f.move("+OK")
 		f.order("off")
-		f.move("-" + command.LoadLiftedCode)
+		f.move("-" + restores.LoadLiftedCode)
 	}
 }
 

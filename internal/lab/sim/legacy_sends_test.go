@@ -7,11 +7,12 @@ import (
 	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/data/command"
+	"github.com/homestead-db/homestead/internal/data/sends"
 )
 
 func TestAShardThatSentBeforeAnUpgradeIsPurgedOnce(t *testing.T) {
 	t.Parallel()
-	for founded, want := range map[wire.Version]int{command.SendersSince - 1: 1, 0: 0} {
+	for founded, want := range map[wire.Version]int{sends.SendersSince - 1: 1, 0: 0} {
 		playSend(t, founded, want, want, (*world).finishUpgrade)
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/core/lane"
 	"github.com/homestead-db/homestead/internal/data/command"
+	"github.com/homestead-db/homestead/internal/data/engine"
 	"github.com/homestead-db/homestead/internal/lab/history"
 	"github.com/homestead-db/homestead/internal/lab/noise"
 )
@@ -179,7 +180,7 @@ func (w *world) settle(r *request, c *call.Call) {
 	switch reply, _, err := resp.ParseReply(c.Reply); {
 	case err == nil && r.Guarded && reply.IsError() && strings.HasPrefix(string(reply.Bytes), "ABORTED"):
 		w.end(r, history.Aborted, "")
-	case err == nil && reply.IsError() && reply.Code() == command.FullCode:
+	case err == nil && reply.IsError() && reply.Code() == engine.FullCode:
 		w.end(r, history.Refused, string(reply.Bytes))
 	case err == nil && !reply.IsError() && w.decode(r, reply):
 		if r.Kind == history.Write {

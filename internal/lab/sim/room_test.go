@@ -8,7 +8,7 @@ import (
 	"github.com/homestead-db/homestead/internal/base/partition"
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/call"
-	"github.com/homestead-db/homestead/internal/data/command"
+	"github.com/homestead-db/homestead/internal/data/engine"
 	"github.com/homestead-db/homestead/internal/lab/history"
 	"github.com/homestead-db/homestead/internal/storage/headroom"
 )
@@ -31,7 +31,7 @@ func (w *world) expectFull(full string, from ...topology.Region) {
 		if r.Kind != history.Write || full == "" {
 			w.must(r)
 		} else {
-			w.expect(strings.HasPrefix(w.wait(r).Detail, command.FullCode+" the disks of "+full), "not refused for %s: %+v", full, r.Op)
+			w.expect(strings.HasPrefix(w.wait(r).Detail, engine.FullCode+" the disks of "+full), "not refused for %s: %+v", full, r.Op)
 		}
 	}
 }

@@ -8,7 +8,7 @@ import (
 	"github.com/homestead-db/homestead/internal/base/partition"
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/cell"
-	"github.com/homestead-db/homestead/internal/data/command"
+	"github.com/homestead-db/homestead/internal/data/engine"
 	"github.com/homestead-db/homestead/internal/storage/headroom"
 )
 
@@ -71,7 +71,7 @@ func TestRegionThatSteppedAsideReturnsWhenDeletesNeedIt(t *testing.T) {
 		w.run(6 * second)
 		w.expectFull(w.cluster.Regions[euWest], usWest)
 		reply := w.runCommand(via, key, partition.Slot(key), "EXPIRE", "k", "100")
-		w.expect(strings.HasPrefix(reply, "-"+command.FullCode), "a rewrite gave %q", reply)
+		w.expect(strings.HasPrefix(reply, "-"+engine.FullCode), "a rewrite gave %q", reply)
 		w.expect(w.runCommand(via, key, partition.Slot(key), "DEL", "k") == ":1\r\n", "a delete failed")
 	})
 }

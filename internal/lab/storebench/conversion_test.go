@@ -12,7 +12,7 @@ import (
 	"github.com/homestead-db/homestead/internal/base/partition"
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/base/wire"
-	"github.com/homestead-db/homestead/internal/data/command"
+	"github.com/homestead-db/homestead/internal/data/layout"
 	"github.com/homestead-db/homestead/internal/storage/store"
 )
 
@@ -28,7 +28,7 @@ func BenchmarkConversion(b *testing.B) {
 		go watchFolder(parent, done, most)
 
 		began := time.Now()
-		data := must(store.Open(parent+"/store", store.Options{Upgrade: command.UpgradeChunk}))
+		data := must(store.Open(parent+"/store", store.Options{Upgrade: layout.UpgradeChunk}))
 		for shard := range topology.Shard(cluster.Shards) {
 			_, _, err := data.Shard(cluster.SlotsOf(shard))
 			check(err)

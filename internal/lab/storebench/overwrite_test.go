@@ -9,6 +9,7 @@ import (
 	"github.com/homestead-db/homestead/internal/base/partition"
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/data/command"
+	"github.com/homestead-db/homestead/internal/data/engine"
 	"github.com/homestead-db/homestead/internal/storage/store"
 )
 
@@ -42,7 +43,7 @@ func overwrite(b *testing.B, keys, valueBytes int) {
 		key := fmt.Append(nil, "key:", random.IntN(keys))
 		p := command.Program{Commands: [][][]byte{{[]byte("SET"), key, noise[random.IntN(len(noise)-valueBytes):][:valueBytes]}}}
 		pending.Begin(&tx, partition.Slot(key))
-		reply, _ = runner.Run(&p, &tx, command.Env{Partition: key, Seed: i + 1}, reply[:0])
+		reply, _ = runner.Run(&p, &tx, engine.Env{Partition: key, Seed: i + 1}, reply[:0])
 		effects = pending.Commit(&tx, i+1, effects[:0])
 		check(cmp.Or(tx.End(), shard.Apply(effects)))
 		if pending.Release(i + 1); shard.DirtyBytes() > 28<<20 {

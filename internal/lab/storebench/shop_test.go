@@ -12,6 +12,7 @@ import (
 	"github.com/homestead-db/homestead/internal/base/partition"
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/data/command"
+	"github.com/homestead-db/homestead/internal/data/engine"
 	"github.com/homestead-db/homestead/internal/lab/bench/driver"
 	"github.com/homestead-db/homestead/internal/lab/bench/ledger"
 	"github.com/homestead-db/homestead/internal/storage/store"
@@ -204,8 +205,8 @@ func (s *home) noise(length int) []byte {
 	return b
 }
 
-func (s *home) env(u *user) command.Env {
-	return command.Env{Partition: u.tag, NowMillis: 1_800_000_000_000 + s.writes*homes*1000/writesPerSecond, Seed: ledger.Mix(uint64(s.writes))}
+func (s *home) env(u *user) engine.Env {
+	return engine.Env{Partition: u.tag, NowMillis: 1_800_000_000_000 + s.writes*homes*1000/writesPerSecond, Seed: ledger.Mix(uint64(s.writes))}
 }
 
 func (s *home) write(u *user, payment bool, commands ...[][]byte) {

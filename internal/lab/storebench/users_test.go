@@ -10,7 +10,7 @@ import (
 
 	"github.com/homestead-db/homestead/internal/base/partition"
 	"github.com/homestead-db/homestead/internal/base/topology"
-	"github.com/homestead-db/homestead/internal/data/command"
+	"github.com/homestead-db/homestead/internal/data/layout"
 	"github.com/homestead-db/homestead/internal/storage/store"
 )
 
@@ -52,7 +52,7 @@ func BenchmarkUsers(b *testing.B) {
 		var keys [batchKeys][]byte
 		for i := range users {
 			users[i] = userOf(rand.IntN(*crowd))
-			keys[i] = command.AppendRecordKey(nil, users[i].key("cart"))
+			keys[i] = layout.AppendRecordKey(nil, users[i].key("cart"))
 		}
 		began := time.Now()
 		for i, u := range users {

@@ -7,7 +7,7 @@ import (
 
 	"github.com/homestead-db/homestead/internal/base/partition"
 	"github.com/homestead-db/homestead/internal/base/topology"
-	"github.com/homestead-db/homestead/internal/data/command"
+	"github.com/homestead-db/homestead/internal/data/engine"
 )
 
 const (
@@ -38,7 +38,7 @@ type sample struct {
 
 // Add notes a call on a key. All times are of one monotonic clock.
 func (s *Samples) Add(now time.Duration, key []byte, slot topology.Slot, write bool) {
-	one, hash := sample{at: now, slot: slot, write: write}, uint32(command.KeyHash(key))
+	one, hash := sample{at: now, slot: slot, write: write}, uint32(engine.KeyHash(key))
 	one.length = uint8(copy(one.name[:], partition.Of(key)))
 	if s.mu.TryLock() { // no request waits for a reader
 		s.keys[s.next%keptSamples], s.ring[s.next%keptSamples] = hash, one
@@ -49,7 +49,7 @@ func (s *Samples) Add(now time.Duration, key []byte, slot topology.Slot, write b
 
 // Frequency rates how much a key has lately been used, from 0 to 255. It goes by the square root of its calls.
 func (s *Samples) Frequency(now time.Duration, key []byte) int {
-	hash, found := uint32(command.KeyHash(key)), 0.0
+	hash, found := uint32(engine.KeyHash(key)), 0.0
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for i, other := range s.keys[:min(s.next, keptSamples)] {

@@ -57,7 +57,7 @@ func (c *Counter) Count(stream call.Stream, shards []topology.Shard, queued time
 	return k.sum(shards)
 }
 
-// Leftovers is Count for the shards that have any: see command.HasLeftovers.
+// Leftovers is Count for the shards that have any: see restores.HasLeftovers.
 func (c *Counter) Leftovers(stream call.Stream) Count {
 	k := &survey{began: time.Now(), stream: stream}
 	c.askShards(k, c.Shards(), command.CountRequest{Leftovers: true})

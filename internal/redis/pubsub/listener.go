@@ -7,11 +7,11 @@ import (
 	"slices"
 	"time"
 
+	"github.com/homestead-db/homestead/internal/base/glob"
 	"github.com/homestead-db/homestead/internal/base/resp"
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/core/published"
-	"github.com/homestead-db/homestead/internal/data/command"
 	"github.com/homestead-db/homestead/internal/data/event"
 	"github.com/homestead-db/homestead/internal/sys/poll"
 )
@@ -201,7 +201,7 @@ func (l *listener) topicsOf(topics []*topic, channel []byte, sharded bool) []*to
 		topics = append(topics, own)
 	}
 	for _, t := range patterns {
-		if command.Matches(t.pattern, channel) {
+		if glob.Match(t.pattern, channel) {
 			topics = append(topics, t)
 		}
 	}

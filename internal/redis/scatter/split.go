@@ -9,6 +9,7 @@ import (
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/data/command"
+	"github.com/homestead-db/homestead/internal/data/engine"
 )
 
 // A share is one command's part in one partition: a single key of it, or all of it. A request
@@ -52,7 +53,7 @@ func Splits(commands [][][]byte) (bool, error) {
 		if spec.Flags&(command.Write|command.Deletes) == command.Write {
 			stores = true
 			// One part would refuse these only after the others had run.
-			if err := command.CheckSizes(keys, args); err != nil {
+			if err := engine.CheckSizes(keys, args); err != nil {
 				return false, err
 			}
 		}

@@ -10,6 +10,7 @@ import (
 	"github.com/homestead-db/homestead/internal/base/resp"
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/data/command"
+	"github.com/homestead-db/homestead/internal/data/engine"
 	"github.com/homestead-db/homestead/internal/redis/access"
 	"github.com/homestead-db/homestead/internal/redis/audit"
 )
@@ -128,7 +129,7 @@ func (c *conn) auditCall(k *call.Call, s *shape) (cause []byte) {
 			records = append(records, c.record(audit.Admin, "", "HS.LOAD"))
 		} else if spec.Name == command.EraseName || spec.Name == "eval" && c.namesErase(args[1]) {
 			r := c.record(audit.Erase, "", strings.ToUpper(spec.Name))
-			r.Partition, r.Repeats = string(of[:min(len(of), command.MaxKeyBytes)]), false
+			r.Partition, r.Repeats = string(of[:min(len(of), engine.MaxKeyBytes)]), false
 			records = append(records, r)
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/homestead-db/homestead/internal/core/lane"
 	"github.com/homestead-db/homestead/internal/core/proxy"
 	"github.com/homestead-db/homestead/internal/data/command"
+	"github.com/homestead-db/homestead/internal/data/engine"
 	"github.com/homestead-db/homestead/internal/redis/access"
 	"github.com/homestead-db/homestead/internal/redis/library"
 	"github.com/homestead-db/homestead/internal/redis/session"
@@ -123,12 +124,12 @@ func (c *conn) expect(r *request) (settings bool) {
 	} else if spec == mgetSpec && c.expectParts(args) {
 		return false
 	}
-	if spec != nil && len(r.args) > 1 && (spec.Flags&command.Write != 0 || o.once != nil) && len(r.args[1]) <= command.MaxKeyBytes {
+	if spec != nil && len(r.args) > 1 && (spec.Flags&command.Write != 0 || o.once != nil) && len(r.args[1]) <= engine.MaxKeyBytes {
 		slot := partition.Slot(partition.Of(r.args[1]))
 		c.server.windows[c.server.options.Cluster.ShardOf(slot)].writes.Memory(slot).Now()
 		return false
 	}
-	if spec == nil || spec.Flags&command.Write != 0 || spec.FirstKey != 1 || len(args) < 2 || len(args[1]) > command.MaxKeyBytes {
+	if spec == nil || spec.Flags&command.Write != 0 || spec.FirstKey != 1 || len(args) < 2 || len(args[1]) > engine.MaxKeyBytes {
 		return false
 	}
 	if keys := c.user.Keys; c.right < access.Read && !inDo || keys != nil && (!keys.Allow(args[1]) || !keys.Allow(r.args[1])) {
@@ -146,7 +147,7 @@ func (c *conn) expect(r *request) (settings bool) {
 // openSession reports whether an HS.DO has a good token, and names its command's partition.
 func (c *conn) openSession(r *request, token []byte) bool {
 	s := reuse(&c.work.batch.sessions)
-	if len(r.args[1]) > command.MaxKeyBytes || !bytes.Equal(partition.Of(r.args[1]), r.key.Partition) ||
+	if len(r.args[1]) > engine.MaxKeyBytes || !bytes.Equal(partition.Of(r.args[1]), r.key.Partition) ||
 		c.server.tokens.Open(&s.Session, token, c.server.options.Cluster.ShardOf(r.key.Slot)) != nil || s.Strong {
 		return false
 	}

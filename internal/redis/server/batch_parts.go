@@ -9,6 +9,7 @@ import (
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/proxy"
 	"github.com/homestead-db/homestead/internal/data/command"
+	"github.com/homestead-db/homestead/internal/data/engine"
 )
 
 // An MGET of several partitions is no snapshot. If no two of its keys share a slot, each can be a plain read of its own,
@@ -24,7 +25,7 @@ func (c *conn) expectParts(args [][]byte) bool {
 	}
 	slots := make([]topology.Slot, 0, proxy.MaxWords)
 	for _, key := range keys {
-		if len(key) > command.MaxKeyBytes || c.user.Keys != nil && !c.user.Keys.Allow(key) {
+		if len(key) > engine.MaxKeyBytes || c.user.Keys != nil && !c.user.Keys.Allow(key) {
 			return false
 		}
 		slot := partition.Slot(partition.Of(key))

@@ -23,6 +23,8 @@ import (
 	"github.com/homestead-db/homestead/internal/core/published"
 	"github.com/homestead-db/homestead/internal/core/watches"
 	"github.com/homestead-db/homestead/internal/data/command"
+	"github.com/homestead-db/homestead/internal/data/engine"
+	"github.com/homestead-db/homestead/internal/data/layout"
 	"github.com/homestead-db/homestead/internal/redis/admission"
 	"github.com/homestead-db/homestead/internal/storage/store"
 	"github.com/homestead-db/homestead/internal/sys/poll"
@@ -73,7 +75,7 @@ func (b *fakeBackend) LookUp(lookups *call.Lookups) {
 	b.locked(func() {
 		var glances store.Glances
 		for _, l := range lookups.Keys {
-			glances.Add(b.shard, l.Slot, l.Partition, command.AppendRecordKey(nil, l.Key), l.Plain && !b.far)
+			glances.Add(b.shard, l.Slot, l.Partition, layout.AppendRecordKey(nil, l.Key), l.Plain && !b.far)
 		}
 		glances.Take(nil)
 		for i, g := range glances.All {
@@ -82,7 +84,7 @@ func (b *fakeBackend) LookUp(lookups *call.Lookups) {
 				b.standIn(&lookups.Keys[i])
 			}
 		}
-		lookups.Env = command.Env{NowMillis: 1}
+		lookups.Env = engine.Env{NowMillis: 1}
 	})
 }
 
@@ -142,8 +144,8 @@ func (b *fakeBackend) run(c *call.Call) {
 	var tx store.Tx
 	var effects []byte
 	var err error
-	env := command.Env{Partition: c.Partition, NowMillis: 1, Seed: uint64(b.position) + 1, Format: wire.Newest}
-	env.Outdated = slices.ContainsFunc(c.Program.Watches, func(w command.Watch) bool { return b.removed[command.KeyHash(w.Key)] > w.Since })
+	env := engine.Env{Partition: c.Partition, NowMillis: 1, Seed: uint64(b.position) + 1, Format: wire.Newest}
+	env.Outdated = slices.ContainsFunc(c.Program.Watches, func(w command.Watch) bool { return b.removed[engine.KeyHash(w.Key)] > w.Since })
 	switch c.Kind {
 	case call.Home, call.Move:
 		c.Reply = resp.AppendSimple(c.Reply, string(c.Partition))
@@ -162,7 +164,7 @@ func (b *fakeBackend) run(c *call.Call) {
 		b.writes.Release(uint64(b.position))
 	default:
 		b.shard.Begin(&tx, c.Slot)
-		var report command.Report
+		var report engine.Report
 		if c.Reply, report = b.runner.Run(&c.Program, &tx, env, c.Reply); report.Versions {
 			binary.BigEndian.PutUint64(c.Reply[len(c.Reply)-8:], uint64(b.position))
 		}

@@ -11,6 +11,7 @@ import (
 	"github.com/homestead-db/homestead/internal/base/resp"
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/data/command"
+	"github.com/homestead-db/homestead/internal/data/engine"
 	"github.com/homestead-db/homestead/internal/redis/access"
 	"github.com/homestead-db/homestead/internal/redis/session"
 	"github.com/homestead-db/homestead/internal/redis/txn"
@@ -18,7 +19,7 @@ import (
 
 // hsDo runs HS.DO key [SESSION token] [ONCE id] [READ level] [NOWRITE] RUN n word...
 func (c *conn) hsDo(args [][]byte) error {
-	if err := command.CheckSizes(args[1:2], nil); err != nil {
+	if err := engine.CheckSizes(args[1:2], nil); err != nil {
 		return err
 	}
 	k, w := c.prepare(call.Read, partition.Of(args[1])), c.work
@@ -145,7 +146,7 @@ func runsInPartition(spec *command.Spec) bool {
 
 // hsMove runs HS.MOVE key region [PIN|KEEPPIN] [FENCED].
 func (c *conn) hsMove(args [][]byte) error {
-	if err := command.CheckSizes(args[1:2], nil); err != nil {
+	if err := engine.CheckSizes(args[1:2], nil); err != nil {
 		return err
 	}
 	cluster := c.server.options.Cluster

@@ -6,7 +6,7 @@ import (
 	"github.com/homestead-db/homestead/internal/base/budget"
 	"github.com/homestead-db/homestead/internal/base/resp"
 	"github.com/homestead-db/homestead/internal/core/call"
-	"github.com/homestead-db/homestead/internal/data/command"
+	"github.com/homestead-db/homestead/internal/data/engine"
 	"github.com/homestead-db/homestead/internal/redis/route"
 	"github.com/homestead-db/homestead/internal/sys/openfiles"
 )
@@ -49,7 +49,7 @@ var defaultLimits = limits{
 	request:       resp.Limits{Bytes: 16 << 20, Words: 1 << 20},
 	pipelineBytes: 64 << 20,
 	turnBytes:     1 << 20,
-	fanoutBytes:   command.MaxReplyBytes,
+	fanoutBytes:   engine.MaxReplyBytes,
 	patience:      30 * time.Second,
 	Limits:        route.DefaultLimits,
 	roomTimeout:   time.Second,

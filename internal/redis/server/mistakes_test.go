@@ -6,7 +6,7 @@ import (
 
 	"github.com/homestead-db/homestead/internal/base/budget"
 
-	"github.com/homestead-db/homestead/internal/data/command"
+	"github.com/homestead-db/homestead/internal/data/engine"
 )
 
 func TestATransactionDoesNotOutliveAMistakeInIt(t *testing.T) {
@@ -37,7 +37,7 @@ func TestTrimmingNothingLeavesAWatchAlone(t *testing.T) {
 }
 
 func TestAPartitionIsNotNamedByAnOversizedKey(t *testing.T) {
-	key := strings.Repeat("k", command.MaxKeyBytes+1)
+	key := strings.Repeat("k", engine.MaxKeyBytes+1)
 	startRig(t, nil).dial().play(`
 		HS.MOVE ` + key + ` east PIN -> -ERR key…
 		HS.DO ` + key + ` ONCE id RUN 2 DEL ` + key + ` -> -ERR key…`)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/homestead-db/homestead/internal/base/budget"
+	"github.com/homestead-db/homestead/internal/base/glob"
 	"github.com/homestead-db/homestead/internal/base/resp"
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/data/command"
@@ -159,7 +160,7 @@ func (c *conn) pubsub(args [][]byte) error {
 		}
 		c.task.LeaveLoop()
 		for _, name := range hub.Names(kind) {
-			if c.mayHear(kind, []byte(name)) && (len(words) == 0 || command.Matches(words[0], []byte(name))) {
+			if c.mayHear(kind, []byte(name)) && (len(words) == 0 || glob.Match(words[0], []byte(name))) {
 				found = append(found, name)
 			}
 		}

@@ -11,7 +11,8 @@ import (
 	"github.com/homestead-db/homestead/internal/base/partition"
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/call"
-	"github.com/homestead-db/homestead/internal/data/command"
+	"github.com/homestead-db/homestead/internal/data/engine"
+	"github.com/homestead-db/homestead/internal/data/layout"
 )
 
 // sameSlot gives the tags {x}, {y} and {z} names that differ, and share a slot.
@@ -74,8 +75,8 @@ func TestWhatIsNeverSplit(t *testing.T) {
 	} {
 		p.play(sameSlot(request + " -> -CROSSSLOT…"))
 	}
-	p.play(sameSlot("MSET a{x} 1 a{y} " + strings.Repeat("v", command.MaxValueBytes+1) + " -> -ERR string exceeds…"))
-	p.play(sameSlot("MSET a{x} 1 {y}" + strings.Repeat("k", command.MaxKeyBytes) + " 2 -> -ERR key or…"))
+	p.play(sameSlot("MSET a{x} 1 a{y} " + strings.Repeat("v", layout.MaxValueBytes+1) + " -> -ERR string exceeds…"))
+	p.play(sameSlot("MSET a{x} 1 {y}" + strings.Repeat("k", engine.MaxKeyBytes) + " 2 -> -ERR key or…"))
 	r.backend.locked(func() {
 		if r.backend.position != 1 {
 			t.Errorf("%d more writes ran", r.backend.position-1)

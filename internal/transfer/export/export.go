@@ -15,12 +15,14 @@ import (
 	"github.com/dustin/go-humanize/english"
 
 	"github.com/homestead-db/homestead/internal/backup/archive"
+	"github.com/homestead-db/homestead/internal/base/glob"
 	"github.com/homestead-db/homestead/internal/base/partition"
 	"github.com/homestead-db/homestead/internal/base/progress"
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/data/command"
 	"github.com/homestead-db/homestead/internal/data/event"
 	"github.com/homestead-db/homestead/internal/data/rdb"
+	"github.com/homestead-db/homestead/internal/data/sends"
 )
 
 // Options describe an export.
@@ -74,7 +76,7 @@ func Run(ctx context.Context, o Options, output *Output) error {
 		}
 		output.done.Erasures += digest
 		err = m.Each(ctx, shard, func(p *archive.Partition) error {
-			sends, err := command.UnsettledIn(p.Effects, []byte(o.Match))
+			sends, err := sends.UnsettledIn(p.Effects, func(args [][]byte) bool { return command.MayChange(args, []byte(o.Match)) })
 			if output.done.Sends = append(output.done.Sends, sends...); err != nil {
 				return err
 			} else if p.Fenced() {
@@ -90,7 +92,7 @@ func Run(ctx context.Context, o Options, output *Output) error {
 			before := keys
 			err = command.Entries(bank, p.Name, m.Date.Time().UnixMilli(), func(e *rdb.Entry) error {
 				output.done.Filling = output.done.Filling || string(p.Name) == event.RestoreKey
-				if o.Match != "" && !command.Matches([]byte(o.Match), e.Key) {
+				if o.Match != "" && !glob.Match([]byte(o.Match), e.Key) {
 					return nil
 				}
 				keys++
@@ -130,7 +132,7 @@ func Run(ctx context.Context, o Options, output *Output) error {
 }
 
 // reportSends tells of those that are in no key, though the writes that paid for them are.
-func reportSends(o Options, underWay []command.Unsettled) error {
+func reportSends(o Options, underWay []sends.Unsettled) error {
 	if len(underWay) == 0 {
 		return nil
 	}

@@ -10,7 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/homestead-db/homestead/internal/core/stream"
-	"github.com/homestead-db/homestead/internal/data/command"
+	"github.com/homestead-db/homestead/internal/data/sends"
 	"github.com/homestead-db/homestead/internal/sys/atomicfile"
 )
 
@@ -40,7 +40,7 @@ type state struct {
 	// Filling says that the keys include the note of a whole restore.
 	Filling bool `json:"filling,omitempty"`
 	// Sends are those in the outboxes of these shards.
-	Sends []command.Unsettled `json:"sends,omitempty"`
+	Sends []sends.Unsettled `json:"sends,omitempty"`
 }
 
 // ToStream returns an output that cannot resume.

@@ -14,6 +14,7 @@ import (
 	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/core/stream"
 	"github.com/homestead-db/homestead/internal/data/command"
+	"github.com/homestead-db/homestead/internal/data/engine"
 	"github.com/homestead-db/homestead/internal/data/rdb"
 	"github.com/homestead-db/homestead/internal/storage/bucket/buckettest"
 	"github.com/homestead-db/homestead/internal/storage/store"
@@ -56,7 +57,7 @@ func newBackup(t *testing.T) backup {
 		name, pending := []byte(user), bank.NewPending()
 		var tx store.Tx
 		pending.Begin(&tx, partition.Slot(name))
-		new(command.Runner).Run(&p, &tx, command.Env{Partition: name, NowMillis: 1e12}, nil)
+		new(command.Runner).Run(&p, &tx, engine.Env{Partition: name, NowMillis: 1e12}, nil)
 		effects, g := pending.Commit(&tx, 1, nil), generations[a.Topology().ShardOf(partition.Slot(name))]
 		surely(0, errors.Join(tx.End(), bank.Apply(effects)))
 		end := archive.End{Date: date, Cursor: g.End.Cursor}

@@ -12,6 +12,7 @@ import (
 	"github.com/homestead-db/homestead/internal/data/command"
 	"github.com/homestead-db/homestead/internal/data/event"
 	"github.com/homestead-db/homestead/internal/data/rdb"
+	"github.com/homestead-db/homestead/internal/data/sends"
 )
 
 // withSends returns a backup in which b makes two sends to a at date 3. They run at 4 and 5, and are settled at 6.
@@ -19,15 +20,15 @@ func withSends(t *testing.T) backup {
 	b := newBackup(t)
 	b.write(3, "b", "HS.SEND", "INCR", "balance:{a}")
 	b.write(3, "b", "HS.SEND", "INCR", "balance:{a}")
-	var sends []event.Send
+	var made []event.Send
 	snapshot := b.bank.Snapshot()
-	surely(0, command.Outboxes(snapshot, topology.SlotRange{End: topology.Slots}, func(s event.Send) { sends = append(sends, s) }))
+	surely(0, sends.Outboxes(snapshot, topology.SlotRange{End: topology.Slots}, func(s event.Send) { made = append(made, s) }))
 	snapshot.Close()
 	b.write(3, "a", "SET", "a", "kept")
-	for i := range sends {
-		b.run(stream.Date(4+i), "a", command.RelayProgram(event.Deliver, event.Encode(&event.Parcel{Sends: sends[i : i+1]})))
+	for i := range made {
+		b.run(stream.Date(4+i), "a", command.RelayProgram(event.Deliver, event.Encode(&event.Parcel{Sends: made[i : i+1]})))
 	}
-	b.run(6, "b", command.RelayProgram(event.Settle, event.Encode(&event.Parcel{Sends: sends})))
+	b.run(6, "b", command.RelayProgram(event.Settle, event.Encode(&event.Parcel{Sends: made})))
 	b.write(6, "a", "SET", "a", "kept")
 	return b
 }

@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"github.com/homestead-db/homestead/internal/backup/load"
-	"github.com/homestead-db/homestead/internal/data/command"
+	"github.com/homestead-db/homestead/internal/data/engine"
 	"github.com/homestead-db/homestead/internal/data/rdb"
 )
 
@@ -95,7 +95,7 @@ func (p *pass) admit(readings []*reading) (tasks []*task) {
 		} else if r.Type != 0 {
 			t.want.ExpiresAt, t.want.Value = r.ExpiresAt, r.Value
 			postpone(t.want, p.shift)
-			if obstacle = load.Fit(t.want, now); t.want.FieldsExpire() && p.Cluster.Format() < int(command.DeadlinesSince) {
+			if obstacle = load.Fit(t.want, now); t.want.FieldsExpire() && p.Cluster.Format() < int(engine.DeadlinesSince) {
 				obstacle = needsUpgrade
 			}
 		}

@@ -13,7 +13,7 @@ import (
 	"github.com/homestead-db/homestead/internal/backup/pull"
 	"github.com/homestead-db/homestead/internal/base/partition"
 	"github.com/homestead-db/homestead/internal/core/stream"
-	"github.com/homestead-db/homestead/internal/data/command"
+	"github.com/homestead-db/homestead/internal/data/layout"
 	"github.com/homestead-db/homestead/internal/storage/store"
 )
 
@@ -98,7 +98,7 @@ func (s *streams) read(shard *pull.Shard, cursor stream.Cursor, notice func(stri
 
 func noticeKeys(effects []byte, notice func(string)) {
 	for w := range store.Writes(effects) {
-		if key, ok := command.UserKey(w.Space, w.Key); ok && !partition.Hidden(w.Slot, key) {
+		if key, ok := layout.UserKey(w.Space, w.Key); ok && !partition.Hidden(w.Slot, key) {
 			notice(string(key))
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/homestead-db/homestead/internal/base/partition"
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/data/command"
+	"github.com/homestead-db/homestead/internal/data/engine"
 	"github.com/homestead-db/homestead/internal/storage/store"
 )
 
@@ -31,7 +32,7 @@ func main() {
 	var tx store.Tx
 	name, pending := partition.Of(words[1]), data.NewPending()
 	pending.Begin(&tx, partition.Slot(name))
-	new(command.Runner).Run(&command.Program{Commands: [][][]byte{words}}, &tx, command.Env{Partition: name}, nil)
+	new(command.Runner).Run(&command.Program{Commands: [][][]byte{words}}, &tx, engine.Env{Partition: name}, nil)
 	effects := pending.Commit(&tx, 1, nil)
 	must(errors.Join(tx.End(), data.Apply(effects)))
 	must(errors.Join(data.Freeze(meta).Write(), s.Close()))
