@@ -7,7 +7,7 @@
 //   - Spreads passes a lead from a node with at least two more than planned to one with at least two fewer extra.
 //   - Relieves passes one from a node that is short of processors to one that has room for it.
 //   - Escapes passes one from a node that is denied much of the processor time it asks for, to one that is not.
-//   - Quiets passes one from a machine that stalls to one that does so far less, and has room.
+//   - Quiets passes one that is in use from a machine that stalls to one that does so far less, and has room.
 //   - Shelters lets one leave a node that keeps being stopped, for one that has room.
 //   - Restores gives one back to its planned node, once that has room for it or its holder has none.
 //
@@ -119,6 +119,8 @@ type Move struct {
 	// Borrowed is how many of the giver's leads are soon to go back to their planned nodes, or were given to it for
 	// its room. To pass others on for their sake would take twice as many handovers.
 	Borrowed int
+	// Idle says that no call or write has lately passed through the lead.
+	Idle bool
 }
 
 // fits reports whether the taker would be comfortable, or at least no busier than the giver is.
@@ -194,7 +196,7 @@ func (m Move) Quiets() bool {
 	m = m.lastLeads()
 	m.Share = m.coming()
 	room := !m.To.Saturated && m.To.Trouble <= m.From.Trouble && m.To.Taken+m.Share <= hot
-	return m.From.Stalled >= 1.5*m.To.PeakStalled+clearStalls && !m.To.Cold && !m.To.Resting && room && m.bears() && m.fits() && m.Fed()
+	return !m.Idle && m.From.Stalled >= 1.5*m.To.PeakStalled+clearStalls && !m.To.Cold && !m.To.Resting && room && m.bears() && m.fits() && m.Fed()
 }
 
 // Shelters reports whether the taker can have a lead of a node that keeps being stopped. Those all leave at once.

@@ -1,6 +1,7 @@
 package cell
 
 import (
+	"slices"
 	"time"
 
 	"github.com/homestead-db/homestead/internal/base/partition"
@@ -35,6 +36,14 @@ type sweep struct {
 	deleting int
 	// returned are emptied partitions that have just come back to their first lanes.
 	returned [][]byte
+	// early are empty partitions that the walk has met before their time. It may not come by again for minutes.
+	early     []vacancy
+	recheckAt time.Duration
+}
+
+type vacancy struct {
+	name    []byte
+	foundAt time.Duration
 }
 
 func (s *sweep) Finished(*forward.Request) { s.deleting-- }
@@ -46,6 +55,7 @@ type walk struct {
 	cursor command.SweepCursor
 	keys   int // in the next step
 	at     time.Duration
+	rest   time.Duration // after the last step
 	busy   bool
 	// fruitful says that the last step found something.
 	fruitful bool
@@ -61,6 +71,7 @@ func (l *leader) tickSweep(now time.Duration) {
 	if s.returned = nil; !l.serving || now < l.since+sweepInterval {
 		return
 	}
+	l.vacateDue(now)
 	if s.deadlines.due(now) && s.deleting < l.limits.SweepKeys {
 		l.take(&s.deadlines, deadlinesRest, l.overdueKeys(now))
 	}
@@ -84,12 +95,13 @@ func (l *leader) take(w *walk, parts time.Duration, look step) {
 			return
 		}
 		leads := time.Duration(max(len(l.env.Held())/topology.CellSize, 2))
-		rest := min(max(sweepInterval, leads*parts*took), 30*sweepInterval)
+		// One slow step may only have waited for a processor.
+		rest := max(sweepInterval, min(leads*parts*took, 2*w.rest, 30*sweepInterval))
 		found := act() * len(l.cluster.Regions) // each region has its share
 		if w.fruitful = found > 0; w.fruitful {
 			rest = min(rest, took*time.Duration(max(w.keys-found, 0))/time.Duration(found))
 		}
-		w.at, w.keys = l.env.Now()+rest, int(time.Duration(w.keys)*sweepStepTime/max(took, sweepStepTime/4))
+		w.rest, w.at, w.keys = rest, l.env.Now()+rest, int(time.Duration(w.keys)*sweepStepTime/max(took, sweepStepTime/4))
 	})
 }
 
@@ -150,13 +162,36 @@ func (l *leader) vacantHeaders() step {
 
 // vacateIdle has the partitions that nobody is using give up their headers, and counts them.
 func (l *leader) vacateIdle(names [][]byte) (n int) {
+	s, now := &l.sweep, l.env.Now()
 	for _, name := range names {
-		if l.policy.Idle(partition.Hash(name), vacantTime, l.env.Now()) {
+		if l.policy.Idle(partition.Hash(name), vacantTime, now) {
 			n++
 			l.Vacate(name)
+		} else if len(s.early) < l.limits.SweepKeys {
+			s.early = append(s.early, vacancy{name, now})
 		}
 	}
 	return n
+}
+
+// vacateDue goes back to the early ones once a second. One that has been used since it was found may have keys by now.
+func (l *leader) vacateDue(now time.Duration) {
+	s := &l.sweep
+	if len(s.early) == 0 || now < s.recheckAt {
+		return
+	}
+	s.recheckAt = now + sweepInterval
+	s.early = slices.DeleteFunc(s.early, func(v vacancy) bool {
+		hash := partition.Hash(v.name)
+		if !l.policy.Idle(hash, now-v.foundAt, now) {
+			return true
+		}
+		due := l.policy.Idle(hash, vacantTime, now)
+		if due {
+			l.Vacate(v.name)
+		}
+		return due
+	})
 }
 
 // Vacate takes a partition a step toward giving up its header, if it is homed here. That is

@@ -15,7 +15,16 @@ import (
 // moveTo describes a handover to a member. Starvation that came with the lead will not pass, as under a quota.
 func (g *Group) moveTo(p *peer, own health.Fitness, now time.Duration) balance.Move {
 	own.Processors.Passing = own.Processors.Passing && now-g.leader.since > health.ProvingTime/2
-	return g.account.MoveTo(p.load, own.Processors, now)
+	move := g.account.MoveTo(p.load, own.Processors, now)
+	move.Idle = now-g.leader.usedAt > timing.Steady
+	return move
+}
+
+// noteUse counts the writes of other regions too, which wait for the cell to confirm them.
+func (g *Group) noteUse(now time.Duration) {
+	if l := g.leader; g.account.InUse() || l.usedUpTo != g.applied.Index {
+		l.usedAt, l.usedUpTo = now, g.applied.Index
+	}
 }
 
 // makeRoom hands the lead to the member that roomier has chosen, and keeps it from coming straight back.

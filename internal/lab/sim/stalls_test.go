@@ -45,3 +45,16 @@ func TestNoLeadMovesAmongMachinesThatStallAlike(t *testing.T) {
 		}
 	})
 }
+
+func TestIdleLeadsStayOnAMachineThatStalls(t *testing.T) {
+	t.Parallel()
+	l := wideLayout(3, 6)
+	l.regions = 2
+	playOn(t, l, 1, func(w *world) {
+		w.run(10 * second)
+		clear(w.coverage)
+		defer w.stallAll(w.nodesIn(usEast), w.random.Uint64(), 0.02, 0.05, 0.2)()
+		w.run(30 * second)
+		w.expect(w.coverage[handover] == 0, "%d handovers", w.coverage[handover])
+	})
+}

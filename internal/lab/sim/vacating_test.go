@@ -99,3 +99,24 @@ func TestRisingFloorCostsItsOtherPartitionsNothing(t *testing.T) {
 		w.expect(w.coverage[gaveUpHeader] == 8 && w.coverage[refusedBelowFloor] == 0 && busy.failure() == "", "%s, with %v", busy.failure(), w.coverage)
 	})
 }
+
+// The walk takes over an hour here, and meets the partition while that is still too young.
+func TestAHeaderIsGivenUpWithoutASecondWalk(t *testing.T) {
+	t.Parallel()
+	play(t, func(w *world) {
+		ahead := topology.Slot(w.now/second+5) * 4
+		var idle, used string
+		for i := 0; used == ""; i++ {
+			if name := w.homed(usWest, fmt.Sprint(i)); partition.Slot([]byte(name))/4 == ahead/4 {
+				idle, used = name, idle
+				w.must(w.move(w.gateway(usWest), name, euWest))
+			}
+		}
+		w.run(15 * second)
+		w.must(w.write(w.gateway(euWest), used))
+		w.run(13 * second)
+		w.expect(w.coverage[gaveUpHeader] == 0, "%s gave up its header early", idle)
+		w.run(25 * second)
+		w.expect(w.coverage[gaveUpHeader] == 1, "%d headers were given up", w.coverage[gaveUpHeader])
+	})
+}
