@@ -47,7 +47,7 @@ type writeBatch struct {
 type queuedWrite struct {
 	hash  uint64 // its name's
 	at    uint64 // a table.Ref, or else a chunk above an offset
-	order uint32 // its slot, counted from the bank's first, above some bits of the hash
+	order uint32 // its slot, counted from the bank's first, above a table.SortKey
 	bytes uint32 // that it takes there
 }
 
@@ -162,7 +162,7 @@ func (sh *Bank) enqueue(effects []byte) (writes int) {
 				sh.notePurge(r)
 			}
 			w := queuedWrite{hash: budget.name(space, r[name+1:value]).Hash, bytes: uint32(len(r))}
-			if w.order = uint32(number-sh.bounds.First)<<hashBits | uint32(w.hash>>(64-hashBits)); space.filed() {
+			if w.order = uint32(number-sh.bounds.First)<<hashBits | table.SortKey(w.hash, hashBits); space.filed() {
 				ref := budget.heap.Store(&sh.applier.account.blocks, r)
 				w.at, w.bytes = uint64(ref), uint32(budget.heap.Size(ref))
 			} else {

@@ -116,3 +116,22 @@ func TestAnErasureTakesTheBacklogToo(t *testing.T) {
 		t.Errorf("%d keys are left, and %d bytes are dirty", len(left), s.Stats().DirtyBytes)
 	}
 }
+
+// A lookup walks to the end of the run of places in use that it begins in, so long runs make a backlog's time quadratic.
+func TestABacklogOfNewNamesSpreadsOverTheIndex(t *testing.T) {
+	const names = 30_000
+	sh := openShard(NewMemory(), wideSlots)
+	for i := range names {
+		check(sh.Defer(appendPut(nil, wideSlots.First, Members, fmt.Append(nil, i), nil), keycount.Count{}, math.MaxInt64))
+	}
+	for sh.stepBacklog() {
+		s, run := sh.slot(wideSlots.First), 0
+		for place := range s.Places() {
+			if run++; s.At(place) == 0 {
+				run = 0
+			} else if run > names/20 {
+				t.Fatalf("over %d places in a row are in use, of %d", run-1, s.Places())
+			}
+		}
+	}
+}

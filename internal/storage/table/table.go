@@ -47,6 +47,10 @@ func NewName(hash uint64, space byte, key []byte) Name { return Name{hash&^0xff 
 // for both costs one wait for memory, and yet neither's record is read for the other.
 func (n Name) Beside(space byte) Name { return NewName(n.Hash^1<<hashShift, space, n.Key) }
 
+// SortKey returns up to 31 bits of a name's hash that say nothing of its place in the index. Names that came in the
+// order of their places would pile up at the start of an index that has yet to grow for them, and take quadratic time.
+func SortKey(hash uint64, bits int) uint32 { return uint32(hash>>8) & (1<<bits - 1) }
+
 // Space returns the name's.
 func (n Name) Space() byte { return byte(n.Hash) }
 

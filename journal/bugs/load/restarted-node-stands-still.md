@@ -1,9 +1,27 @@
-# A node that has just restarted stands still for five seconds (open)
+# A node that had just restarted stood still for five seconds
 
-**How it shows.** `.ci/run races` fails: `homestead verify --seconds 40 --seed 1`, built with the race detector, finds a healthy node that does not answer within 1.8 s. It did so in both runs, at b4420fcc and c335ed71, during the same fault. It passed at e1c26b07. No write was lost, and no answer was wrong.
+**How it showed.** `homestead verify --seconds 40 --seed 1`, built with the race detector, found a healthy node that did not answer within 1.8 s. One to four seconds after its start, a node logged `the process stood still` every 1.00 s, for five to eight seconds, and its cells lost their quorum. No write was lost, and no answer was wrong.
 
-**What the logs have.** One to four seconds after its start, a node logs `the process stood still` every 1.00 s, for about five seconds. Its cells lose their quorum meanwhile. That happened to three nodes in one run, and a fourth stood still once.
+**Wrong guesses.** The first failure came at a load of about 250 on 32 cores, and I put it down to that. Then the steps of exactly a second suggested a wait with a timeout, and the suspects were reactors' pauses, the pacing of background work and the C library's single arena. But the steps are the warning's own: while one reactor is stuck, other goroutines notice a missed beat once a second.
 
-**A wrong guess.** The first failure came at a load of about 250 on 32 cores, and I put it down to that. The second came on an idle host.
+**Finding it.** A dump of all stacks at each warning. In 62 of 68, a reactor was in `DrainBacklog`, for a replica that was about to lead, and nearly always just past a lookup in a slot's index.
 
-**Cause.** Not traced. Steps of exactly a second suggest a wait with a timeout, and not a lack of processors. The first failing commit lies between e1c26b07 and b4420fcc, among changes to reactors' pauses, the pacing of background work and the C library's arenas. Whether builds without the race detector do it is not known. One recorded run of such a build also had late answers after all nodes restarted.
+**Cause.** Since f893b843, a follower [sorts its deferred writes](../../decisions/keeping-a-write.md) by slot and by some bits of each name's hash. Those were the top bits, which also give a name its place in the slot's index. That index is probed linearly, and doubles as it fills. So a slot's new names all went to the start of an index that was still small, and each walked past all those before it. It takes many new names in one slot, as when a restarted node replays its log, or a large collection is filled.
+
+Every build had it. The race detector only made each probe dearer. A follower's worker took that long too, at any time.
+
+**Fix.** The backlog sorts by bits that the index does not use, which `table.SortKey` picks.
+
+| New names in one slot, without the race detector | Before, ms | After |
+|---|--:|--:|
+| 10,000 | 33 | 3.4 |
+| 30,000 | 400 | 7.1 |
+| 130,000, which is a full backlog | 4,730 | 37 |
+
+Each is one run on a crowded host.
+
+**Cost.** A large slot's index is no longer walked in order. Its places are loaded ahead in any case.
+
+**Elsewhere.** Nothing else fills an index in the order of its places. A resize has the full size from the start, and the sweep that evicts already takes a scattered order, for the same reason.
+
+**Test.** `TestABacklogOfNewNamesSpreadsOverTheIndex` bounds the longest run of places in use.
