@@ -17,6 +17,7 @@ import (
 	"github.com/homestead-db/homestead/internal/base/progress"
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/stream"
+	"github.com/homestead-db/homestead/internal/lab/slow"
 	"github.com/homestead-db/homestead/internal/storage/bucket"
 )
 
@@ -299,6 +300,7 @@ func TestAnotherBackupDoesNotHideTheAgeOfTheScheduledOne(t *testing.T) {
 }
 
 func TestALossIsFoundInTimeWhenChecksHaveBecomeRare(t *testing.T) {
+	slow.SkipIfShort(t)
 	const copying = 10 * time.Second
 	for kind, limit := range map[string]time.Duration{"log/0*": longestCheckRest, "index": longestCheckRest, "copy": glanceInterval} {
 		for age := 11 * time.Minute; age < 11*time.Minute+longestCheckRest; age += 97 * time.Second {

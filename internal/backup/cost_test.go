@@ -13,6 +13,7 @@ import (
 	"github.com/homestead-db/homestead/internal/backup/archive"
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/stream"
+	"github.com/homestead-db/homestead/internal/lab/slow"
 	"github.com/homestead-db/homestead/internal/storage/bucket"
 	"github.com/homestead-db/homestead/internal/storage/bucket/buckettest"
 )
@@ -85,6 +86,7 @@ func (h ringHost) Ask(ctx context.Context, r *stream.Request) (*stream.Response,
 }
 
 func TestLogsAreGatheredOnFewNodesAndCopiesSpreadOverMany(t *testing.T) {
+	slow.SkipIfShort(t)
 	const every, span = 40 * time.Minute, 20 * time.Minute
 	for _, idle := range []bool{false, true} {
 		if idle && testing.Short() {

@@ -10,6 +10,7 @@ import (
 	"github.com/homestead-db/homestead/internal/core/cell"
 	"github.com/homestead-db/homestead/internal/core/receiver"
 	"github.com/homestead-db/homestead/internal/core/snapshot"
+	"github.com/homestead-db/homestead/internal/lab/slow"
 )
 
 const (
@@ -180,6 +181,7 @@ func TestRegionsCellsTakeTurnsToCopy(t *testing.T) {
 
 // Whatever had not come within a second used to be asked for again, by every cell at once.
 func TestRegionCatchesUpOverSlowLinksWithoutWaste(t *testing.T) {
+	slow.SkipIfShort(t)
 	t.Parallel()
 	const partitions, partitionBytes, rate = 1500, 10_000, 500_000
 	for name, c := range map[string]struct{ segmentBytes, loads, links int }{

@@ -1,9 +1,14 @@
 package sim
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/homestead-db/homestead/internal/lab/slow"
+)
 
 // The fixed seeds have only a few of either kind.
 func TestMoreDisastersAndRushes(t *testing.T) {
+	slow.SkipIfShort(t)
 	t.Parallel()
 	for turn := range uint64(24) {
 		for _, every := range []uint64{disasterEvery, rushEvery} {

@@ -10,6 +10,7 @@ import (
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/data/command"
 	"github.com/homestead-db/homestead/internal/data/engine"
+	"github.com/homestead-db/homestead/internal/lab/slow"
 )
 
 const erasedText = "Tulip-Street"
@@ -71,6 +72,7 @@ func (w *world) logsWithErasedText() (names string) {
 }
 
 func TestErasuresHoldAmidFaultsAndLeaveEveryLog(t *testing.T) {
+	slow.SkipIfShort(t)
 	t.Parallel()
 	seeds := []uint64{7, 209} // which came to a merge, and to a node without replicas
 	for seed, last := flaggedSeeds(t, 4); seed <= last; seed++ {

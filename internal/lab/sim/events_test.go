@@ -25,6 +25,7 @@ import (
 	"github.com/homestead-db/homestead/internal/data/sends"
 	"github.com/homestead-db/homestead/internal/lab/knownbug"
 	"github.com/homestead-db/homestead/internal/lab/market"
+	"github.com/homestead-db/homestead/internal/lab/slow"
 	"github.com/homestead-db/homestead/internal/storage/headroom"
 	"github.com/homestead-db/homestead/internal/storage/store"
 )
@@ -274,6 +275,7 @@ func (b *bazaar) close() {
 }
 
 func TestEventsUnderFaults(t *testing.T) {
+	slow.SkipIfShort(t)
 	t.Parallel()
 	first, last := flaggedSeeds(t, 16)
 	var runs errgroup.Group
@@ -324,6 +326,7 @@ func TestAnIdleFeedLetsItsShardsRest(t *testing.T) {
 
 // The stream's home takes no writes while its disks are full, so deletions wait in the logs, and may overrun those.
 func TestAFeedThatHasLostChangesGivesAnError(t *testing.T) {
+	slow.SkipIfShort(t)
 	t.Parallel()
 	lost := false
 	for _, overrun := range []bool{true, false} {

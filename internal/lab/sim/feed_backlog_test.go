@@ -8,6 +8,7 @@ import (
 
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/call"
+	"github.com/homestead-db/homestead/internal/lab/slow"
 )
 
 const lateStream = "feed:{late:0}"
@@ -71,6 +72,7 @@ func (w *world) outrunFeed(rounds int) (confirmed int) {
 }
 
 func TestWritersDoNotOutrunAFeed(t *testing.T) {
+	slow.SkipIfShort(t)
 	t.Parallel()
 	l := slowFeedLayout()
 	l.segmentBytes, l.keptSegments = megabyte, 6
@@ -82,6 +84,7 @@ func TestWritersDoNotOutrunAFeed(t *testing.T) {
 }
 
 func TestAFeedKeepsItsSpeedIfItsRelayLosesItsLog(t *testing.T) {
+	slow.SkipIfShort(t)
 	t.Parallel()
 	playOn(t, slowFeedLayout(), 1, func(w *world) {
 		confirmed := w.outrunFeed(20)
@@ -138,6 +141,7 @@ func TestAFeedsBacklogDoesNotHoldUpADeadNodesReplacement(t *testing.T) {
 }
 
 func TestAFeedWaitsForSilentReplicasThatMayHaveItsChanges(t *testing.T) {
+	slow.SkipIfShort(t)
 	t.Parallel()
 	playOn(t, slowFeedLayout(), 1, func(w *world) {
 		confirmed := w.outrunFeed(30)

@@ -14,6 +14,7 @@ import (
 	"github.com/homestead-db/homestead/internal/core/lane"
 	events "github.com/homestead-db/homestead/internal/data/event"
 	"github.com/homestead-db/homestead/internal/lab/market"
+	"github.com/homestead-db/homestead/internal/lab/slow"
 )
 
 // nameIn returns a name that, with a suffix, is that of one of a shard's partitions.
@@ -45,6 +46,7 @@ func (w *world) awaitFeedProgress() {
 
 // Two feeds have one key's changes, and the shard that stores one of them is down in every region.
 func TestADeadStreamHoldsUpNoOther(t *testing.T) {
+	slow.SkipIfShort(t)
 	t.Parallel()
 	for _, overrun := range []bool{false, true} {
 		l := referenceLayout()

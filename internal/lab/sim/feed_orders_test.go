@@ -15,6 +15,7 @@ import (
 	"github.com/homestead-db/homestead/internal/core/outbox"
 	events "github.com/homestead-db/homestead/internal/data/event"
 	"github.com/homestead-db/homestead/internal/lab/market"
+	"github.com/homestead-db/homestead/internal/lab/slow"
 	"github.com/homestead-db/homestead/internal/storage/headroom"
 )
 
@@ -116,6 +117,7 @@ func (s *scribe) work() {
 }
 
 func TestAReadyFeedHasEveryWriteWhateverBefellItsOrders(t *testing.T) {
+	slow.SkipIfShort(t)
 	t.Parallel()
 	first, last := flaggedSeeds(t, 8)
 	for seed := first; seed <= last; seed++ {

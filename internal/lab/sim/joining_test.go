@@ -7,10 +7,12 @@ import (
 	"github.com/homestead-db/homestead/internal/base/membership"
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/call"
+	"github.com/homestead-db/homestead/internal/lab/slow"
 )
 
 // The region stays away until its users have been taken over, and for as long again.
 func TestARegionIsTakenOverAtEachStage(t *testing.T) {
+	slow.SkipIfShort(t)
 	t.Parallel()
 	for region := range asia {
 		atEachStage(t, func(w *world) {

@@ -10,6 +10,7 @@ import (
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/lab/history"
+	"github.com/homestead-db/homestead/internal/lab/slow"
 )
 
 // While a current member's disk holds a confirmed write, the cluster serves it or waits.
@@ -126,6 +127,7 @@ func (w *world) stillborn(stop stop) (back func()) {
 }
 
 func TestStillbornGenerationErasesCommittedEntries(t *testing.T) {
+	slow.SkipIfShort(t)
 	t.Parallel()
 	t.Run("and the other region is lost", func(t *testing.T) {
 		eitherWay(t, 10, func(w *world, stop stop) {
@@ -167,6 +169,7 @@ func TestStillbornGenerationErasesCommittedEntries(t *testing.T) {
 // Two members come back empty, and form the cell in a generation below the one that the
 // third still has. No other region loses anything, or is given up on.
 func TestReformedGenerationLosesToTheOldOne(t *testing.T) {
+	slow.SkipIfShort(t)
 	t.Parallel()
 	for _, late := range []time.Duration{3050 * millisecond, 3150 * millisecond, 3300 * millisecond, 6 * second} {
 		t.Run(fmt.Sprint("third member ", late, " late"), func(t *testing.T) {
@@ -263,6 +266,7 @@ func TestOneEmptyDiskInEachOfTwoCells(t *testing.T) {
 
 // Restarted disks used to be believed after 3 s.
 func TestDarkShortcut(t *testing.T) {
+	slow.SkipIfShort(t)
 	t.Parallel()
 	for _, old := range []int{3, 2} {
 		t.Run(fmt.Sprint(old, " old disks"), func(t *testing.T) {

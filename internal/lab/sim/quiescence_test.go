@@ -9,9 +9,11 @@ import (
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/cell"
 	"github.com/homestead-db/homestead/internal/lab/history"
+	"github.com/homestead-db/homestead/internal/lab/slow"
 )
 
 func TestQuiescentCellsUnderFaults(t *testing.T) {
+	slow.SkipIfShort(t)
 	eachSeed(t, 8, func(seed uint64) error { return run(seed, drawLulls, flaggedTrace()).Err })
 }
 

@@ -16,6 +16,7 @@ import (
 	"github.com/homestead-db/homestead/internal/core/directory"
 	"github.com/homestead-db/homestead/internal/core/host"
 	"github.com/homestead-db/homestead/internal/lab/history"
+	"github.com/homestead-db/homestead/internal/lab/slow"
 )
 
 func adding(region topology.Region) directory.Order {
@@ -252,6 +253,7 @@ func atEachStage(t *testing.T, script func(w *world)) {
 }
 
 func TestARegionIsEmptiedAtEachStage(t *testing.T) {
+	slow.SkipIfShort(t)
 	t.Parallel()
 	for region := range asia {
 		atEachStage(t, func(w *world) { w.wipe(w.nodesIn(region)...)() })

@@ -13,6 +13,7 @@ import (
 	"testing"
 
 	"github.com/homestead-db/homestead/internal/lab/nice"
+	"github.com/homestead-db/homestead/internal/lab/slow"
 )
 
 var (
@@ -178,6 +179,7 @@ func kindOf(err error) string {
 }
 
 func TestRunsRepeatExactly(t *testing.T) {
+	slow.SkipIfShort(t)
 	for _, seed := range []uint64{1, 2, 3, 4, 5, 6, ordealEvery, attritionEvery, manyShardsEvery, realFilesEvery, 2 * realFilesEvery} {
 		var trace strings.Builder
 		plain, traced := Run(seed, Trace{}), Run(seed, Trace{To: &trace})

@@ -23,6 +23,7 @@ import (
 	"github.com/homestead-db/homestead/internal/core/stream"
 	"github.com/homestead-db/homestead/internal/data/command"
 	"github.com/homestead-db/homestead/internal/lab/history"
+	"github.com/homestead-db/homestead/internal/lab/slow"
 )
 
 func eachSeed(t *testing.T, seeds uint64, try func(seed uint64) error) {
@@ -44,10 +45,12 @@ func eachSeed(t *testing.T, seeds uint64, try func(seed uint64) error) {
 }
 
 func TestShardsSplitUnderFaults(t *testing.T) {
+	slow.SkipIfShort(t)
 	eachSeed(t, 4, func(seed uint64) error { return run(seed, drawSplitting, flaggedTrace()).Err })
 }
 
 func TestSendsAndFeedsOutliveASplit(t *testing.T) {
+	slow.SkipIfShort(t)
 	eachSeed(t, 3, func(seed uint64) error {
 		random := newRandom(seed)
 		l := randomLayout(random)

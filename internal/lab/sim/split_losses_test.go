@@ -13,6 +13,7 @@ import (
 	"github.com/homestead-db/homestead/internal/core/lane"
 	"github.com/homestead-db/homestead/internal/core/split"
 	"github.com/homestead-db/homestead/internal/lab/history"
+	"github.com/homestead-db/homestead/internal/lab/slow"
 )
 
 // These scripts combine splits with orders that give up data.
@@ -288,6 +289,7 @@ func partingLayout() layout {
 }
 
 func TestACopyOfALostHistoryReplacesNoLaterWrite(t *testing.T) {
+	slow.SkipIfShort(t)
 	t.Parallel()
 	for _, at := range []split.Stage{split.Following, split.Filled, split.Open} {
 		for _, atOnce := range []bool{false, true} {

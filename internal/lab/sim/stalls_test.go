@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/homestead-db/homestead/internal/core/health"
+	"github.com/homestead-db/homestead/internal/lab/slow"
 )
 
 // stallFor has each lead of a region take some of a processor, on machines that stall.
@@ -15,6 +16,7 @@ func (w *world) stallFor(span time.Duration, shares ...float64) {
 }
 
 func TestLeadsLeaveTheMachineThatStallsMostAndStayAway(t *testing.T) {
+	slow.SkipIfShort(t)
 	t.Parallel()
 	for _, leads := range []int{1, 4, 8} {
 		l := wideLayout(3, 3*leads)

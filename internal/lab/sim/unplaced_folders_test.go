@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/homestead-db/homestead/internal/core/founding"
+	"github.com/homestead-db/homestead/internal/lab/slow"
 	"github.com/homestead-db/homestead/internal/storage/marks"
 )
 
@@ -68,6 +69,7 @@ func TestFoldersThatAreRestoredInPlaceNeedNoOrderAndLoseNothing(t *testing.T) {
 
 // A real node refuses such folders by their identity. This is what is left if that file has been lost.
 func TestStaleCopiesFromBeforeAnUpgradeDoNotCount(t *testing.T) {
+	slow.SkipIfShort(t)
 	t.Parallel()
 	for _, restored := range []bool{false, true} {
 		for _, everywhere := range []bool{false, true} {

@@ -14,6 +14,7 @@ import (
 
 	"github.com/homestead-db/homestead/internal/base/resp"
 	"github.com/homestead-db/homestead/internal/core/call"
+	"github.com/homestead-db/homestead/internal/lab/slow"
 	"github.com/homestead-db/homestead/internal/redis/outbound"
 )
 
@@ -74,6 +75,7 @@ func TestARefusedWatchDoesNotSpoilThePooledConnection(t *testing.T) {
 // TestRepliesKeepTheirOrder sends random pipelines in random pieces, while calls
 // end in whatever order the scheduler picks.
 func TestRepliesKeepTheirOrder(t *testing.T) {
+	slow.SkipIfShort(t)
 	for name, start := range map[string]func(*testing.T) func() *peer{
 		"plain": func(t *testing.T) func() *peer { return startRig(t, nil).dial },
 		"TLS":   startTLSRig,

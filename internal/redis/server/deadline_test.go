@@ -13,6 +13,7 @@ import (
 	"github.com/homestead-db/homestead/internal/base/resp"
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/lab/knownbug"
+	"github.com/homestead-db/homestead/internal/lab/slow"
 	"github.com/homestead-db/homestead/internal/redis/admission"
 	"github.com/homestead-db/homestead/internal/redis/inbound"
 	"github.com/homestead-db/homestead/internal/redis/library"
@@ -202,6 +203,7 @@ func TestARoundIsSentAgainOnlyWhileItsClientWaits(t *testing.T) {
 }
 
 func TestNoWaitHoldsUpASenderThatCannotBearIt(t *testing.T) {
+	slow.SkipIfShort(t)
 	for name, wait := range map[string]struct {
 		opening string
 		adjust  func(*limits)
@@ -247,6 +249,7 @@ func TestABatchThatOutgrowsMemoryIsRefusedAndNotHeldUp(t *testing.T) {
 
 // Its replies are over its share from the start, and the refusals alone are many times that.
 func TestASenderThatReadsNothingMeanwhileIsNeverStuck(t *testing.T) {
+	slow.SkipIfShort(t)
 	const share, count, size = 4 << 20, 1_500_000, 4 << 20
 	for _, opening := range []string{"CLIENT SETINFO LIB-NAME redis-py", "PING"} {
 		r := startRig(t, func(o *Options, l *limits) {

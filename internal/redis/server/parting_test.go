@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/homestead-db/homestead/internal/lab/slow"
 	"github.com/homestead-db/homestead/internal/redis/closing"
 	"github.com/homestead-db/homestead/internal/redis/outbound"
 	"github.com/homestead-db/homestead/internal/sys/poll"
@@ -56,6 +57,7 @@ func (s *stop) request(request string) {
 }
 
 func TestAStopNeverSplitsAPipelineHoweverSlowAndHalting(t *testing.T) {
+	slow.SkipIfShort(t)
 	for _, opening := range []string{"CLIENT SETINFO LIB-NAME go-redis", "CLIENT SETINFO LIB-NAME redis-py", "PING", "info"} {
 		s, parts := startStop(t, opening), 60
 		if opening == "info" {
@@ -140,6 +142,7 @@ func TestAWithheldReplyEndsByteByByte(t *testing.T) {
 }
 
 func TestAStopWaitsForATransaction(t *testing.T) {
+	slow.SkipIfShort(t)
 	for _, library := range []string{"go-redis", "ioredis", "unknown"} {
 		r := startRig(t, nil)
 		p, idle := r.dial(), r.dial()

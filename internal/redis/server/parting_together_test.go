@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/lab/slow"
 	"github.com/homestead-db/homestead/internal/redis/closing"
 	"github.com/homestead-db/homestead/internal/sys/poll"
 )
@@ -21,6 +22,7 @@ func (r *rig) beginStop() (stopped chan error) {
 
 // Each write of the second connection waits for a round, so these outlast any fixed wait.
 func TestAStopClosesNoConnectionOfRedisPyWhileAnotherIsBusy(t *testing.T) {
+	slow.SkipIfShort(t)
 	for name, occupy := range map[string]func(*rig, *peer) (end func()){
 		"with a write": func(r *rig, p *peer) func() {
 			r.backend.hold()

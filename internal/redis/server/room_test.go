@@ -10,6 +10,7 @@ import (
 
 	"github.com/homestead-db/homestead/internal/base/budget"
 	"github.com/homestead-db/homestead/internal/core/call"
+	"github.com/homestead-db/homestead/internal/lab/slow"
 )
 
 // startPatientRig starts a server that times nothing by itself.
@@ -79,6 +80,7 @@ func TestAPipelineIsReadByTheSizeOfItsReplies(t *testing.T) {
 }
 
 func TestWholePipelinesFinishInTurnWhileTheBudgetIsSpent(t *testing.T) {
+	slow.SkipIfShort(t)
 	const limit, clients, requests = 64 << 20, 3, 2500
 	r := startPatientRig(t, budget.New(limit), limit)
 	r.fill(limit)

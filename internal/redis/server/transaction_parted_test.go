@@ -11,6 +11,7 @@ import (
 	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/core/watches"
 	"github.com/homestead-db/homestead/internal/lab/knownbug"
+	"github.com/homestead-db/homestead/internal/lab/slow"
 	"github.com/homestead-db/homestead/internal/sys/poll"
 )
 
@@ -100,6 +101,7 @@ func TestATransactionThatAMapHasPartedFromItsWatchIsRefused(t *testing.T) {
 }
 
 func TestATransactionIsRefusedIfTheConnectionWithItsWatchHasEnded(t *testing.T) {
+	slow.SkipIfShort(t)
 	for _, client := range []struct {
 		library    string
 		standalone bool

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/homestead-db/homestead/internal/core/call"
+	"github.com/homestead-db/homestead/internal/lab/slow"
 	"github.com/homestead-db/homestead/internal/sys/poll"
 )
 
@@ -32,6 +33,7 @@ func TestTransactionsBehindAWatchThatWaitedInVainAreRefusedWithIt(t *testing.T) 
 }
 
 func TestTheWaitForAWatchCountsAgainstTheRequestsBehindIt(t *testing.T) {
+	slow.SkipIfShort(t)
 	r := startRig(t, func(_ *Options, l *limits) { l.roomTimeout = time.Hour })
 	r.backend.locked(func() { r.backend.far = true })
 	p := r.dial()

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/lab/slow"
 	"github.com/homestead-db/homestead/internal/storage/lsm"
 	"github.com/homestead-db/homestead/internal/storage/once"
 )
@@ -114,6 +115,7 @@ func upTo(n int) (all []int) {
 }
 
 func TestTheCopyThatIsSetAsideGoesOnBehindDamage(t *testing.T) {
+	slow.SkipIfShort(t)
 	for space, mostLost := range map[Space]int{Records: lsm.BlockBytes/200 + 1, History: 1} {
 		for _, spoiled := range []int{0, 500, 999} {
 			disk, want := diskOfTables(upTo(1000))
@@ -193,6 +195,7 @@ func layeredDisk(t *testing.T, random *rand.Rand) (*vfs.MemFS, content) {
 }
 
 func TestTheCopyThatIsSetAsideHasWhatCanBeReadAndNothingOld(t *testing.T) {
+	slow.SkipIfShort(t)
 	partial := 0
 	for seed := range uint64(10) {
 		random := rand.New(rand.NewPCG(seed, 0))
@@ -239,6 +242,7 @@ func TestTheCopyThatIsSetAsideHasWhatCanBeReadAndNothingOld(t *testing.T) {
 
 // The tables are checkpoints or merged, and small or with two levels of index. Each but the last has some block of its index erased.
 func TestADamagedIndexCostsTheCopyThatIsSetAsideNoKeys(t *testing.T) {
+	slow.SkipIfShort(t)
 	kinds := map[string]bool{}
 	for seed := range uint64(10) {
 		random := rand.New(rand.NewPCG(seed, 0))

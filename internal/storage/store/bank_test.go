@@ -9,10 +9,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/lab/slow"
 )
 
 // Both banks come back as the last checkpoint had them, and the same one is live.
 func TestBanksAreSavedTogether(t *testing.T) {
+	slow.SkipIfShort(t)
 	for seed := range uint64(20) {
 		random, fs := rand.New(rand.NewPCG(seed, 1)), vfs.NewMem()
 		slots := []topology.SlotRange{{First: 0, End: 2}, {First: topology.Slots - 2, End: topology.Slots}}[seed%2]

@@ -7,11 +7,13 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/homestead-db/homestead/internal/lab/slow"
 	"github.com/homestead-db/homestead/internal/storage/lsm"
 )
 
 // The damage comes before the upgrade has hashed the table, or after.
 func TestADamagedTableOfFormat4FailsNoCheckpoint(t *testing.T) {
+	slow.SkipIfShort(t)
 	for _, s := range []specimen{{true, 1, true}, {true, 0, true}, {true, 0, false}} {
 		t.Run(s.String(), func(t *testing.T) {
 			t.Parallel()

@@ -13,6 +13,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/homestead-db/homestead/internal/lab/slow"
 )
 
 // A hiccup fails some calls in a row, and stands for the process that makes them.
@@ -96,6 +98,7 @@ func (h *hiccup) live(disk vfs.FS, want content) {
 }
 
 func TestAPassingErrorOfTheDiskLosesNothing(t *testing.T) {
+	slow.SkipIfShort(t)
 	for _, s := range []specimen{specimens[0], specimens[3]} {
 		for _, c := range []struct {
 			errno syscall.Errno

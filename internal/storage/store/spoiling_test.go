@@ -14,6 +14,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/homestead-db/homestead/internal/lab/slow"
 	"github.com/homestead-db/homestead/internal/storage/lsm"
 	"github.com/homestead-db/homestead/internal/storage/once"
 )
@@ -163,6 +164,7 @@ func openTestShard(disk vfs.FS) *Bank {
 }
 
 func TestASpoiledFileGivesTheRightDataOrDamage(t *testing.T) {
+	slow.SkipIfShort(t)
 	for _, s := range specimens {
 		t.Run(s.String(), func(t *testing.T) {
 			t.Parallel()

@@ -12,6 +12,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/homestead-db/homestead/internal/lab/slow"
 )
 
 func copyFolder(from vfs.FS, source string, to vfs.FS, target string) {
@@ -74,6 +76,7 @@ func mergedLegacyDisk() (*crashableDisk, []content) {
 }
 
 func TestAPassingErrorOfTheDiskCostsAConversionNothing(t *testing.T) {
+	slow.SkipIfShort(t)
 	t.Parallel()
 	old, want := mergedLegacyDisk()
 	if tables := filesIn(old, testDir, "*.sst"); len(tables) != 1 {
@@ -120,6 +123,7 @@ func TestAnOldStoreWhoseManifestHasLostItsEndKeepsItsTables(t *testing.T) {
 }
 
 func TestAConversionThatVersion040BeganNeedsNoWitness(t *testing.T) {
+	slow.SkipIfShort(t)
 	disk, want := legacyDisk()
 	check(errors.Join(disk.RemoveAll(testDir+"/"+witnessFile), disk.Rename(testDir, besideFolder(testDir, legacyFolder))))
 	s := must(Open(testDir, Options{FS: disk, Upgrade: longToHistory}))
