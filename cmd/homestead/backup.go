@@ -19,6 +19,7 @@ import (
 	"github.com/homestead-db/homestead/internal/backup"
 	"github.com/homestead-db/homestead/internal/backup/archive"
 	"github.com/homestead-db/homestead/internal/backup/pull"
+	"github.com/homestead-db/homestead/internal/backup/task"
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/stream"
 	"github.com/homestead-db/homestead/internal/node/config"
@@ -130,6 +131,15 @@ func addParallelFlag(cmd *cobra.Command, parallel *int, verb string) {
 	*parallel = backup.Parallel(config.MachineMemoryBytes())
 }
 
+// addOnNodesFlag adds --on-nodes, which leaves some other flags nothing to say.
+func addOnNodesFlag(cmd *cobra.Command, excluded ...string) *bool {
+	onNodes := cmd.Flags().Bool("on-nodes", false, "have the nodes in the region of --addr move the data; they are sent the backup's key and the bucket's")
+	for _, other := range excluded {
+		cmd.MarkFlagsMutuallyExclusive("on-nodes", other)
+	}
+	return onNodes
+}
+
 func dialStreams(cmd *cobra.Command, target *adminTarget, rate string) (*pull.Cluster, error) {
 	bytesPerSecond, err := config.ParseRate(rate)
 	if err != nil {
@@ -157,7 +167,9 @@ if it can, and then adds the changes since. When it ends, the backup has every
 write that was confirmed before it began.
 
 Run again with the same URL, it adds only changes where it can, and so goes on
-after an interruption. It deletes nothing, unless --keep is given.`,
+after an interruption. It deletes nothing, unless --keep is given.
+
+The copies pass through this machine. With --on-nodes, each node stores its own.`,
 		Args: cobra.NoArgs,
 	}
 	var place backupPlace
@@ -175,6 +187,7 @@ after an interruption. It deletes nothing, unless --keep is given.`,
 	flags.StringVar(&rate, "rate", backup.DefaultRate, "the most `bytes` a second to copy from one node")
 	addParallelFlag(cmd, &o.Parallel, "copy")
 	flags.StringVar(&shards, "shards", "", "back up only this `range` of shards, such as 0-63, so that machines can share the work")
+	onNodes := addOnNodesFlag(cmd, "parallel")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		b, key, err := place.resolve()
 		if err != nil {
@@ -199,6 +212,9 @@ after an interruption. It deletes nothing, unless --keep is given.`,
 		a, err := archive.Create(cmd.Context(), b, key, cluster.Origin)
 		if err != nil {
 			return err
+		}
+		if *onNodes {
+			o.OnNodes = &task.Place{URL: place.url, Key: key}
 		}
 		o.Log, o.Reader = cmd.ErrOrStderr(), fmt.Sprintf("%s %08x", backup.ReaderPrefix, crc32.ChecksumIEEE([]byte(place.url)))
 		date, err := backup.Create(cmd.Context(), cluster, a, o)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/homestead-db/homestead/internal/backup/archive"
 	"github.com/homestead-db/homestead/internal/backup/restore"
+	"github.com/homestead-db/homestead/internal/backup/task"
 	"github.com/homestead-db/homestead/internal/base/partition"
 )
 
@@ -20,7 +21,8 @@ func newRestoreCommand() *cobra.Command {
 
 Without --partition or --match, the cluster at --addr must be founded and empty.
 It may have any regions, nodes and shards. It refuses clients until the restore
-has ended. If it is interrupted, the same command goes on.
+has ended. If it is interrupted, the same command goes on. With --on-nodes, the
+nodes read the backup themselves, so that a larger cluster fills faster.
 
 With either, the chosen keys are written into the cluster as new writes, each
 user's at once. A user who has any of them now is left alone, unless --replace
@@ -53,6 +55,7 @@ A user who has been erased since the moment is never restored.`,
 	addParallelFlag(cmd, &o.Parallel, "restore")
 	flags.StringVar(&shards, "shards", "", "restore only this `range` of the backup's shards, so that machines can share a whole restore")
 	flags.StringVar(&o.Scratch, "scratch", "", "the `folder` for sorting long logs and large users (default $TMPDIR)")
+	onNodes := addOnNodesFlag(cmd, "parallel", "scratch")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
 		if o.At, err = parseMoment(at); err != nil {
 			return err
@@ -69,6 +72,12 @@ A user who has been erased since the moment is never restored.`,
 		a, err := place.open(cmd.Context())
 		if err != nil {
 			return err
+		}
+		if *onNodes {
+			o.OnNodes = &task.Place{URL: place.url}
+			if _, o.OnNodes.Key, err = place.resolve(); err != nil {
+				return err
+			}
 		}
 		if shards != "" {
 			if all, err := a.AllShards(cmd.Context()); err != nil {

@@ -142,16 +142,26 @@ func (f *follower) beginCopy(ctx context.Context) error {
 	go func() {
 		defer close(c.done)
 		defer func() { <-f.turns }()
-		w := g.NewCopyWriter(f.wanted)
-		c.err = snapshot.Each(ctx, func(chunk []byte, share float64) error {
-			f.copied(len(chunk), share)
-			return w.Add(ctx, chunk)
-		})
-		if c.err = errors.Join(c.err, w.Wait()); c.err == nil {
-			c.bytes, c.err = w.Close(ctx)
+		if f.tasks != nil {
+			c.bytes, c.err = f.copyOnNode(ctx, snapshot, g)
+		} else {
+			c.bytes, c.err = storeCopy(ctx, snapshot, g, f.wanted, f.copied)
 		}
 	}()
 	return nil
+}
+
+// storeCopy returns the copy's size in the bucket.
+func storeCopy(ctx context.Context, from *pull.Snapshot, to *archive.Generation, wanted func(name []byte) bool, copied func(bytes int, share float64)) (int64, error) {
+	w := to.NewCopyWriter(wanted)
+	err := from.Each(ctx, func(chunk []byte, share float64) error {
+		copied(len(chunk), share)
+		return w.Add(ctx, chunk)
+	})
+	if err = errors.Join(err, w.Wait()); err != nil {
+		return 0, err
+	}
+	return w.Close(ctx)
 }
 
 func (f *follower) abandonCopy(ctx context.Context) {

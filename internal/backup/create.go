@@ -14,6 +14,7 @@ import (
 
 	"github.com/homestead-db/homestead/internal/backup/archive"
 	"github.com/homestead-db/homestead/internal/backup/pull"
+	"github.com/homestead-db/homestead/internal/backup/task"
 	"github.com/homestead-db/homestead/internal/base/progress"
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/stream"
@@ -54,6 +55,8 @@ type Options struct {
 	// Every is the age at which a shard is copied again, and Parallel the number of copies at once.
 	Every    time.Duration
 	Parallel int
+	// OnNodes, unless nil, is the archive's place. The nodes then store the copies there, each one at a time.
+	OnNodes *task.Place
 	// Follow keeps the archive up to date until ctx ends, and prunes it to Keep unless that is zero.
 	Follow bool
 	Keep   time.Duration
@@ -69,6 +72,13 @@ func Create(ctx context.Context, cluster *pull.Cluster, a *archive.Archive, o Op
 	if len(o.Shards) == 0 {
 		o.Shards = cluster.AllShards()
 	}
+	var tasks *task.Client
+	if o.OnNodes != nil {
+		var err error
+		if tasks, err = task.NewClient(cluster, *o.OnNodes); err != nil {
+			return 0, err
+		}
+	}
 	label, holdTime := "backing up", resumeTime
 	if o.capturing {
 		label, holdTime = "Reading", patience
@@ -78,7 +88,7 @@ func Create(ctx context.Context, cluster *pull.Cluster, a *archive.Archive, o Op
 	c := &creation{Options: o, cluster: cluster, began: cluster.Began, stop: stop, pruner: newPruner(o.Every, o.Keep), meter: progress.New(o.Log, label, progress.Bytes, 0)}
 	defer c.meter.Stop()
 	group, running := errgroup.WithContext(running)
-	turns, journal := make(chan struct{}, max(o.Parallel, 1)), newJournal()
+	turns, nodesTurns, journal := make(chan struct{}, max(o.Parallel, 1)), map[pull.Node]chan struct{}{}, newJournal()
 	for _, shard := range o.Shards {
 		c.shards = append(c.shards, &shardCreation{creation: c, number: shard})
 	}
@@ -89,8 +99,15 @@ func Create(ctx context.Context, cluster *pull.Cluster, a *archive.Archive, o Op
 	}
 	for _, s := range c.shards {
 		f := &follower{
-			archive: a, journal: journal, source: cluster.Shard(s.number), every: o.Every, wanted: o.Wanted, turns: turns, observer: s,
+			archive: a, journal: journal, source: cluster.Shard(s.number), every: o.Every, wanted: o.Wanted, turns: turns, tasks: tasks, observer: s,
 			hold: stream.Hold{Reader: o.Reader, For: holdTime}, passing: !o.Follow,
+		}
+		if tasks != nil {
+			node := f.source.Best(ctx)
+			if nodesTurns[node] == nil {
+				nodesTurns[node] = make(chan struct{}, 1)
+			}
+			f.turns = nodesTurns[node]
 		}
 		f.calendar.observe(c.began)
 		group.Go(func() error { return s.supervise(running, f) })

@@ -14,6 +14,7 @@ import (
 
 	"github.com/homestead-db/homestead/internal/backup/archive"
 	"github.com/homestead-db/homestead/internal/backup/pull"
+	"github.com/homestead-db/homestead/internal/backup/task"
 	"github.com/homestead-db/homestead/internal/core/lane"
 	"github.com/homestead-db/homestead/internal/core/split"
 	"github.com/homestead-db/homestead/internal/core/stream"
@@ -46,6 +47,8 @@ type follower struct {
 	wanted func(name []byte) bool
 	// turns has room for the copies that may be made at once.
 	turns chan struct{}
+	// tasks, unless nil, has each copy stored by the node that it is of.
+	tasks *task.Client
 	// passing says that the run will end by itself, so its date is no measure of the backup's health.
 	passing bool
 	observer

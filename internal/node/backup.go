@@ -11,6 +11,7 @@ import (
 	"github.com/homestead-db/homestead/internal/backup"
 	"github.com/homestead-db/homestead/internal/backup/archive"
 	"github.com/homestead-db/homestead/internal/backup/pull"
+	"github.com/homestead-db/homestead/internal/backup/task"
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/core/split"
@@ -21,6 +22,7 @@ import (
 // backups is a node's state for those who read its replicas' streams.
 type backups struct {
 	agent   *backup.Agent // nil without [backup]
+	tasks   *task.Runner  // nil in a gateway
 	startAt time.Time
 
 	// A node reads one chunk of a snapshot at a time. These belong to whoever has the turn.
@@ -30,18 +32,21 @@ type backups struct {
 	reactorSpent float64 // seconds, as of chunkAt
 }
 
-// startBackups returns what ends the scheduled ones.
+// startBackups returns what ends the scheduled ones, and all tasks.
 func (n *node) startBackups(ctx context.Context) (stop func()) {
 	n.backups.startAt, n.backups.chunkTurn = time.Now(), make(chan struct{}, 1)
 	ctx, cancel := context.WithCancel(ctx)
 	var running sync.WaitGroup
+	n.backups.tasks = n.newTaskRunner(ctx)
 	if s := n.config.Backup; s != nil {
 		n.backups.agent = backup.NewAgent(*s, n.self, streams{n}, n.logger)
 		running.Go(func() { n.backups.agent.Run(ctx) })
 	}
 	return func() {
 		cancel()
-		running.Wait()
+		if running.Wait(); n.backups.tasks != nil {
+			n.backups.tasks.Wait()
+		}
 	}
 }
 

@@ -33,15 +33,25 @@ import (
 var (
 	megabytesFlag = flag.Int("megabytes", 300, "the size of the values in BenchmarkBackup and BenchmarkSplit")
 	shardsFlag    = flag.Int("shards", 6, "how many BenchmarkBackup has")
+	onNodesFlag   = flag.Bool("on-nodes", true, "whether the nodes move BenchmarkBackup's data")
 	keysFlag      = flag.Int("keys", 500_000, "how many BenchmarkImport copies")
 )
 
-// timeStep prints how long a step takes, its rate, and the nodes' CPU time.
+// timeStep prints how long a step takes, its rate, the nodes' CPU time, and the most memory that any has had in it.
 func (w world) timeStep(label string, amount int, unit string, step func()) {
+	for _, process := range w.processes() {
+		_ = os.WriteFile(fmt.Sprintf("/proc/%d/clear_refs", process.PID), []byte("5"), 0) // or else the peak may be an earlier one
+	}
 	began, spent := time.Now(), w.nodesSeconds()
 	step()
 	took := time.Since(began).Seconds()
-	fmt.Printf("%s: %.2f s, %.0f %s/s, nodes' CPU %.1f s\n", label, took, float64(amount)/took, unit, w.nodesSeconds()-spent)
+	var peakBytes uint64
+	for _, process := range w.processes() {
+		status, err := process.NewStatus()
+		w.must(err)
+		peakBytes = max(peakBytes, status.VmHWM)
+	}
+	fmt.Printf("%s: %.2f s, %.0f %s/s, nodes' CPU %.1f s, peak %d MiB\n", label, took, float64(amount)/took, unit, w.nodesSeconds()-spent, peakBytes>>20)
 }
 
 // fillOrders gives each user 50 of 600 bytes, which do not compress.
@@ -71,7 +81,8 @@ func (w world) fillOrders(megabytes int) (keys int) {
 	return users * orders
 }
 
-// BenchmarkBackup times an encrypted backup and its restores. Each of the six nodes has all of the data. Run it with -benchtime 1x.
+// BenchmarkBackup times a start, a rebuild, an encrypted backup and its restores. Each of the six nodes has all of the data,
+// and 1 GiB of memory. Run it with -benchtime 1x.
 func BenchmarkBackup(b *testing.B) {
 	b.Run("folder", func(b *testing.B) { timeBackup(b, buckettest.Folder(b)) })
 	b.Run("S3", func(b *testing.B) { timeBackup(b, buckettest.S3(b)) })
@@ -79,11 +90,24 @@ func BenchmarkBackup(b *testing.B) {
 
 func timeBackup(b *testing.B, url string) {
 	keyFile, size := filepath.Join(b.TempDir(), "key"), *megabytesFlag
-	options := dev.Options{Dir: b.TempDir(), Shards: *shardsFlag, Workload: &workload.Workload{Regions: []string{usWest, usEast}, RTTMillis: [][]float64{{0, 60}, {60, 0}}}}
+	options := dev.Options{Dir: b.TempDir(), Shards: *shardsFlag, MemoryBytes: 1 << 30, Workload: &workload.Workload{Regions: []string{usWest, usEast}, RTTMillis: [][]float64{{0, 60}, {60, 0}}}}
 	source := devtest.Start(b, options)
 	w := open(b, source.ManifestPath())
 	w.must(os.WriteFile(keyFile, []byte(strings.Repeat("5a", 32)), 0o600))
-	keys := w.fillOrders(size)
+	var keys int
+	w.timeStep("filling", size, "MB", func() { keys = w.fillOrders(size) })
+	w.fault("kill", w.cluster.Regions...)
+	w.timeStep("a start after kills", size, "MB", func() {
+		w.fault("start", w.cluster.Regions...)
+		w.awaitReady()
+	})
+	wiped := w.cluster.NodesOf(usEast)[1].Name
+	w.fault("wipe", wiped)
+	w.timeStep("a rebuild", size, "MB", func() {
+		w.fault("start", wiped)
+		w.awaitReady()
+	})
+	onNodes := fmt.Sprint("--on-nodes=", *onNodesFlag)
 	run := func(label string, amount int, unit, want string, args ...string) {
 		var done *tool
 		w.timeStep(label, amount, unit, func() {
@@ -92,14 +116,15 @@ func timeBackup(b *testing.B, url string) {
 		if !strings.Contains(done.output.String()+done.said.String(), want) {
 			b.Fatalf("it should have said %q:\n%s%s", want, &done.output, &done.said)
 		}
-		fmt.Printf("  the command's memory: %d MB\n", done.ProcessState.SysUsage().(*syscall.Rusage).Maxrss>>10)
+		fmt.Printf("  the command's CPU: %.1f s, and memory: %d MB\n", (done.ProcessState.UserTime() + done.ProcessState.SystemTime()).Seconds(),
+			done.ProcessState.SysUsage().(*syscall.Rusage).Maxrss>>10)
 	}
-	run("backup", size, "MB", "has every write", "backup", "create", "--to", url)
+	run("backup", size, "MB", "has every write", "backup", "create", onNodes, "--to", url)
 	run("one user's restore", 50, "keys", "Restored 50 keys", "restore", "--from", url, "--partition", "42", "--at", "latest", "--replace")
 	w.must(source.Stop())
 	w.must(os.RemoveAll(options.Dir))
 	w = open(b, devtest.Start(b, options).ManifestPath())
-	run("whole restore", size, "MB", fmt.Sprint("Restored ", keys, " keys"), "restore", "--from", url)
+	run("whole restore", size, "MB", fmt.Sprint("Restored ", keys, " keys"), "restore", onNodes, "--from", url)
 	w.expectKeys(usEast, keys, 0)
 }
 

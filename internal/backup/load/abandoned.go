@@ -11,7 +11,9 @@ import (
 // OnAbandoned has a function called whenever Run gives up on a connection to a cluster's node. The network
 // may still deliver its commands, even after the process has ended. It must precede any Run.
 func (s *Server) OnAbandoned(tell func()) {
-	if s.cluster != nil {
+	if s.cluster == nil {
+		s.seed.AddHook(abandonHook(tell))
+	} else {
 		s.cluster.OnNewNode(func(node *redis.Client) { node.AddHook(abandonHook(tell)) })
 	}
 }

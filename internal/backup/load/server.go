@@ -48,6 +48,15 @@ type Server struct {
 
 // Dial connects to a server, and to its peers if it is part of a cluster.
 func Dial(ctx context.Context, o redis.Options) (*Server, error) {
+	s, err := DialAlone(ctx, o)
+	if err == nil {
+		s.dialPeers(ctx)
+	}
+	return s, err
+}
+
+// DialAlone connects to one server only. A Homestead's node passes requests on.
+func DialAlone(ctx context.Context, o redis.Options) (*Server, error) {
 	o.Protocol, o.MaxRetries, o.DialerRetries = 2, -1, 1
 	o.ReadTimeout, o.WriteTimeout, o.PoolSize, o.ContextTimeoutEnabled = time.Minute, time.Minute, 2*Workers, true
 	info, err := identify(ctx, o)
@@ -59,7 +68,13 @@ func Dial(ctx context.Context, o redis.Options) (*Server, error) {
 		o.ClientName = "patient"
 	}
 	s.Options, s.seed = o, redis.NewClient(new(o))
-	if s.nodes = []*redis.Client{s.seed}; s.IsHomestead() {
+	s.nodes = []*redis.Client{s.seed}
+	return s, nil
+}
+
+func (s *Server) dialPeers(ctx context.Context) {
+	o := s.Options
+	if s.IsHomestead() {
 		s.findNodes(ctx)
 	}
 	if s.Info["cluster_enabled"] == "1" {
@@ -81,7 +96,6 @@ func Dial(ctx context.Context, o redis.Options) (*Server, error) {
 	if s.IsHomestead() && !strings.HasSuffix(o.Addr, ":"+s.Info["tcp_port"]) { // so it may be a cluster port, where a node counts only its own keys
 		s.turn.Store(1)
 	}
-	return s, nil
 }
 
 func identify(ctx context.Context, o redis.Options) (map[string]string, error) {

@@ -262,6 +262,29 @@ func (n *remote) ask(ctx context.Context, founding string, r *stream.Request) (*
 	return response, nil
 }
 
+// Admin sends HS.ADMIN to a node.
+func (c *Cluster) Admin(ctx context.Context, n Node, words ...any) (string, error) {
+	if n.Addr == "" { // for which the client has a default
+		return "", errors.New("no address is known for it")
+	}
+	return c.node(n.Addr).Do(ctx, append([]any{"HS.ADMIN"}, words...)...).Text()
+}
+
+// Nearest lists the nodes with replicas in the nearest region.
+func (c *Cluster) Nearest() []Node {
+	all := c.current().Nodes
+	return slices.DeleteFunc(slices.Clone(all), func(n Node) bool { return n.Region != all[0].Region })
+}
+
+// PlannedLeader returns the one of those that should lead a slot's shard, if any.
+func (c *Cluster) PlannedLeader(slot topology.Slot) Node {
+	layout := c.current()
+	if holders := layout.Replicas[c.Topology().MapAfter(c.Splits, func(topology.Shard) bool { return true }).ShardOf(slot)]; len(holders) > 0 {
+		return layout.Nodes[holders[0]]
+	}
+	return Node{}
+}
+
 // Has reports whether a region is a member, whether or not it answers.
 func (c *Cluster) Has(region string) bool {
 	return slices.Contains(c.members, region)

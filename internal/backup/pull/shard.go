@@ -177,9 +177,28 @@ type Snapshot struct {
 	Cursor stream.Cursor
 	Date   stream.Date
 
-	shard   *Shard
-	replica Replica
-	id      uint64
+	Replica Replica
+	ID      uint64
+
+	shard *Shard
+}
+
+// Opened returns a snapshot that another process has opened, without its cursor and date.
+func Opened(shard topology.Shard, r Replica, id uint64) *Snapshot {
+	return &Snapshot{Replica: r, ID: id, shard: NewShard(shard, nil)}
+}
+
+// Close lets go of it, even once ctx has ended.
+func (sn *Snapshot) Close(ctx context.Context) {
+	_, _ = sn.shard.ask(context.WithoutCancel(ctx), sn.Replica, stream.Request{Op: stream.Close, Snapshot: sn.ID}, readTimeout)
+}
+
+// Best returns the node that a snapshot would now be opened on, if any.
+func (s *Shard) Best(ctx context.Context) Node {
+	if all := s.ranked(ctx); len(all) > 0 {
+		return all[0].Node
+	}
+	return Node{}
 }
 
 // Open takes a snapshot, which the caller then reads.
@@ -191,15 +210,13 @@ func (s *Shard) Open(ctx context.Context) (*Snapshot, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Snapshot{response.Cursor, response.Date, s, r, response.Snapshot}, nil
+	return &Snapshot{response.Cursor, response.Date, r, response.Snapshot, s}, nil
 }
 
 // Each visits the chunks, with the share of the snapshot that each ends at, and closes it.
 // One is fetched while the last is visited.
 func (sn *Snapshot) Each(ctx context.Context, visit func(chunk []byte, share float64) error) error {
-	defer func() {
-		_, _ = sn.shard.ask(context.WithoutCancel(ctx), sn.replica, stream.Request{Op: stream.Close, Snapshot: sn.id}, readTimeout)
-	}()
+	defer sn.Close(ctx)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	chunks := make(chan *stream.Response, 2)
@@ -221,10 +238,10 @@ func (sn *Snapshot) Each(ctx context.Context, visit func(chunk []byte, share flo
 }
 
 func (sn *Snapshot) fetch(ctx context.Context, chunks chan<- *stream.Response) error {
-	pace := sn.replica.Pace
-	request := stream.Request{Op: stream.Chunk, Snapshot: sn.id, MaxBytes: min(chunkBytes, pace.Burst())}
+	pace := sn.Replica.Pace
+	request := stream.Request{Op: stream.Chunk, Snapshot: sn.ID, MaxBytes: min(chunkBytes, pace.Burst())}
 	for {
-		chunk, err := sn.shard.ask(ctx, sn.replica, request, chunkTimeout)
+		chunk, err := sn.shard.ask(ctx, sn.Replica, request, chunkTimeout)
 		if err != nil {
 			return fmt.Errorf("copying shard %d from %w", sn.shard.Number, err)
 		}

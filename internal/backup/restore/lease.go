@@ -27,7 +27,9 @@ const (
 )
 
 // A lease is a word of a command. It is read as that is sent, so that a retry has the latest deadline.
-type lease struct{ untilMillis atomic.Int64 }
+type lease struct{ untilMillis *atomic.Int64 }
+
+func newLease() *lease { return &lease{new(atomic.Int64)} }
 
 func (l *lease) MarshalBinary() ([]byte, error) {
 	return strconv.AppendInt(nil, l.untilMillis.Load(), 10), nil
@@ -59,7 +61,7 @@ var errRevoked = errors.New("another run has finished the restore, or it has bee
 
 // leased keeps the lease of a run's entry for as long as it writes.
 func (j *job) leased(ctx context.Context, field, entry string, write func(context.Context) error) error {
-	j.lease = new(lease)
+	j.lease = newLease()
 	if err := j.renew(ctx, field, entry); err != nil {
 		return err
 	}

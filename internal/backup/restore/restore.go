@@ -19,6 +19,7 @@ import (
 	"github.com/homestead-db/homestead/internal/backup/archive"
 	"github.com/homestead-db/homestead/internal/backup/load"
 	"github.com/homestead-db/homestead/internal/backup/pull"
+	"github.com/homestead-db/homestead/internal/backup/task"
 	"github.com/homestead-db/homestead/internal/base/progress"
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/stream"
@@ -42,9 +43,11 @@ type Options struct {
 	SkipVerify bool
 	// BreakSends allows a send to be parted from the write that made it, by shards' ends or by a choice of users.
 	BreakSends bool
-	Parallel   int
-	Scratch    string
-	Log        io.Writer
+	// OnNodes, unless nil, is the archive's place. The nodes then read and write a whole restore's shards.
+	OnNodes  *task.Place
+	Parallel int
+	Scratch  string
+	Log      io.Writer
 }
 
 func (o *Options) whole() bool { return len(o.Partitions) == 0 && o.Pattern == nil }
@@ -77,6 +80,14 @@ type Result struct {
 	HadNote bool
 }
 
+// add takes in what a whole restore counts.
+func (r *Result) add(other *Result) {
+	r.Users, r.Keys, r.Lost, r.Erased, r.Homeless = r.Users+other.Users, r.Keys+other.Keys, r.Lost+other.Lost, r.Erased+other.Erased, r.Homeless+other.Homeless
+	if r.HadNote = r.HadNote || other.HadNote; other.Partial > 0 {
+		r.Partial, r.PartialExample = r.Partial+other.Partial, other.PartialExample
+	}
+}
+
 func (r *Result) notePartial(p *archive.Partition) {
 	if p.Fenced() {
 		r.Partial, r.PartialExample = r.Partial+1, p.Name
@@ -101,6 +112,7 @@ type job struct {
 	lease   *lease
 	near    *load.Server
 	homes   map[string]*load.Server // by region
+	workers *workers                // nil unless it is OnNodes
 	// release ends the moment's hold, which is left for the next run of a restore that is resumable.
 	release   func()
 	resumable bool
@@ -133,9 +145,15 @@ func Run(ctx context.Context, a *archive.Archive, target redis.Options, o Option
 	switch whole := o.whole(); {
 	case whole && o.Replace:
 		err = errors.New("--replace needs --partition or --match: a whole restore only fills a new cluster")
+	case whole && o.OnNodes != nil:
+		if err = j.useNodes(); err == nil {
+			err = j.restoreWhole(ctx, a)
+		}
 	case whole:
 		j.dialHomes(ctx, cluster, target)
 		err = j.restoreWhole(ctx, a)
+	case o.OnNodes != nil:
+		err = errors.New("--on-nodes is only for a whole restore")
 	case len(o.Shards) > 0:
 		err = errors.New("--shards is only for a whole restore")
 	case j.foreign && !o.OtherCluster:
@@ -238,6 +256,9 @@ func (j *job) inParallel(ctx context.Context, shards []topology.Shard, work func
 // verify reads what is to be restored, so that a damaged backup changes nothing.
 func (j *job) verify(ctx context.Context, shards []topology.Shard, visit func(*archive.Partition)) error {
 	err := j.pass(ctx, "verifying", shards, func(ctx context.Context, shard topology.Shard) error {
+		if j.workers != nil {
+			return j.onNodes(ctx, shard, j.moment.Reading(shard), nil, nil)
+		}
 		return j.moment.Each(ctx, shard, func(p *archive.Partition) error {
 			visit(p)
 			return nil

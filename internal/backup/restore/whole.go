@@ -86,7 +86,7 @@ func (j *job) requireWrites(ctx context.Context, p plan) error {
 func (j *job) notePlan(ctx context.Context, p plan) error {
 	var endless *lease
 	if j.raised {
-		endless = new(lease)
+		endless = newLease()
 		endless.untilMillis.Store(math.MaxInt64)
 	}
 	key := []byte(NoteKey)
@@ -340,31 +340,47 @@ func (j *job) leavesOutNote(p *archive.Partition) bool {
 	return true
 }
 
+// A filling says how a shard is to be written.
+type filling struct {
+	Nonce uint64
+	// So many of its partitions are Done. Resumes says that the others may have been begun.
+	Done    int
+	Resumes bool
+}
+
 // fill restores one of the backup's shards, from where a note says that an earlier run got to.
 func (j *job) fill(ctx context.Context, shard topology.Shard, nonce uint64) error {
-	reading, skipped, resumes, err := j.begin(ctx, shard)
+	reading, done, resumes, err := j.begin(ctx, shard)
 	if err != nil || reading == "" {
 		return err
 	}
-	moment, err := j.moment.Fixed(ctx, shard, reading)
+	f, reached := filling{nonce, done, resumes}, func(done int) error { return j.note(ctx, fieldOf(shard), fmt.Sprint(done, " ", reading)) }
+	var moment *archive.Moment
+	if j.workers != nil {
+		err = j.onNodes(ctx, shard, reading, &f, reached)
+	} else if moment, err = j.moment.Fixed(ctx, shard, reading); err == nil {
+		_, err = j.writeShard(ctx, moment, shard, f, reached)
+	}
 	if err != nil {
 		return err
 	}
-	s, notedAt, visited := j.newSender(ctx), time.Now(), 0
-	err = moment.Each(ctx, shard, func(p *archive.Partition) error {
-		if visited++; j.leavesOutNote(p) || visited <= skipped {
+	return j.note(ctx, fieldOf(shard), shardDone)
+}
+
+// writeShard returns the number of a shard's partitions. Now and then it tells how many of them are done, with no write under way.
+func (j *job) writeShard(ctx context.Context, moment *archive.Moment, shard topology.Shard, f filling, reached func(done int) error) (visited int, _ error) {
+	s, notedAt := j.newSender(ctx), time.Now()
+	err := moment.Each(ctx, shard, func(p *archive.Partition) error {
+		if visited++; j.leavesOutNote(p) || visited <= f.Done {
 			return nil
 		}
-		if err := s.put(p, nonce, resumes); err != nil || time.Since(notedAt) < noteInterval {
+		if err := s.put(p, f.Nonce, f.Resumes); err != nil || time.Since(notedAt) < noteInterval {
 			return err
 		} else if err := s.flush(); err != nil {
 			return err
 		}
 		notedAt = time.Now()
-		return j.note(ctx, fieldOf(shard), fmt.Sprint(visited, " ", reading))
+		return reached(visited)
 	})
-	if err = cmp.Or(err, s.flush()); err != nil {
-		return err
-	}
-	return j.note(ctx, fieldOf(shard), shardDone)
+	return visited, cmp.Or(err, s.flush())
 }

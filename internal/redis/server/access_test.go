@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
+	"net"
 	"strings"
 	"testing"
 	"time"
@@ -114,6 +115,30 @@ func startTLSRig(t *testing.T) (dial func() *peer) {
 		p.Conn = tls.Client(p.Conn, &tls.Config{RootCAs: roots, ServerName: "localhost"})
 		return p
 	}
+}
+
+func TestAnInnerConnectionHasTheRightsOfItsOperator(t *testing.T) {
+	t.Parallel()
+	root := userWith(t, "root", access.Admin)
+	users := usersOf(t, root)
+	r := startRig(t, func(o *Options, _ *limits) { o.Users = users })
+	r.dial().play("AUTH root secret -> OK\nHS.ADMIN echo a -> \"a\"")
+	var connect func() (net.Conn, error)
+	r.backend.locked(func() { connect = r.backend.connect })
+	dial := func() *peer {
+		c, err := connect()
+		must(t, err)
+		t.Cleanup(func() { _ = c.Close() })
+		return &peer{Conn: c, t: t}
+	}
+	inner := dial()
+	inner.play("SET k v -> OK")
+	root.Right = access.Read
+	must(t, users.Replace([]access.User{root}))
+	inner.play("SET k w -> -NOPERM…")
+	root.PasswordHashes = testUserList(t)[0].PasswordHashes
+	must(t, users.Replace([]access.User{root}))
+	dial().play("GET k -> -NO…")
 }
 
 func TestTLSIsRequired(t *testing.T) {

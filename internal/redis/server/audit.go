@@ -59,12 +59,13 @@ func (c *conn) begin(r audit.Record) (err error) {
 // queries change nothing. They are answered even if their record cannot be synced, so that an operator can find out why.
 var queries = []string{
 	"HS.ADMIN STATUS", "HS.ADMIN NODES", "HS.ADMIN TOP", "HS.ADMIN PROBE", "HS.ADMIN REGION", "HS.ADMIN REGIONS", "HS.ADMIN DIGEST",
-	"HS.ADMIN REPLICAS", "HS.ADMIN SHARDS", "HS.FEED LIST", "HS.FEED INFO", "HS.FENCE", "HS.FENCE LEFTOVERS", "SLOWLOG GET", "SLOWLOG LEN", "CLIENT LIST",
+	"HS.ADMIN REPLICAS", "HS.ADMIN SHARDS", "HS.ADMIN POLL-TASK", "HS.ADMIN STOP-TASK",
+	"HS.FEED LIST", "HS.FEED INFO", "HS.FENCE", "HS.FENCE LEFTOVERS", "SLOWLOG GET", "SLOWLOG LEN", "CLIENT LIST",
 }
 
 // operate runs an operator's command between its records.
 func (c *conn) operate(args [][]byte, run func([][]byte) error) error {
-	const maxWords = 32
+	const maxWords, taskWords = 32, 4
 	if c.right < access.Admin {
 		return run(args)
 	}
@@ -73,6 +74,8 @@ func (c *conn) operate(args [][]byte, run func([][]byte) error) error {
 	query := slices.Contains(queries, r.Command)
 	if r.Command == "HS.ADMIN STREAM" {
 		r.Event = audit.Export
+	} else if r.Command == "HS.ADMIN START-TASK" { // whose last word has secrets
+		r.Command = quoteWords(append([][]byte{[]byte(r.Command)}, args[name:max(name, min(taskWords, len(args)-1))]...))
 	} else if !query {
 		r.Command, r.Repeats = strings.TrimSpace(r.Command+" "+quoteWords(args[name:min(maxWords, len(args))])), false
 	}

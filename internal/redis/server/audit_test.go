@@ -63,6 +63,8 @@ func TestSignInsRefusalsAndOrdersAreRecorded(t *testing.T) {
 		HS.ADMIN echo a b -> "a b"
 		HS.ADMIN status -> -ERR…
 		HS.ADMIN STREAM id secret -> -ERR…
+		HS.ADMIN START-TASK copy url secret -> -ERR…
+		HS.ADMIN START-TASK secret -> -ERR…
 		CLIENT KILL USER nobody -> 0
 		HS.LOAD {u} 1 0 9 secret -> -…
 		SLOWLOG LEN -> …`)
@@ -70,6 +72,8 @@ func TestSignInsRefusalsAndOrdersAreRecorded(t *testing.T) {
 		"denied refused carts SET", "denied refused carts EVAL", "denied refused carts HS.FEED", "auth ok root",
 		"admin started root HS.ADMIN ECHO a b", "admin ok root HS.ADMIN ECHO a b", "admin failed root HS.ADMIN STATUS",
 		"export started root HS.ADMIN STREAM", "export failed root HS.ADMIN STREAM",
+		"admin started root HS.ADMIN START-TASK copy url", "admin failed root HS.ADMIN START-TASK copy url",
+		"admin started root HS.ADMIN START-TASK", "admin failed root HS.ADMIN START-TASK",
 		"admin started root CLIENT KILL USER nobody", "admin ok root CLIENT KILL USER nobody",
 		"admin started root HS.LOAD", "admin failed root HS.LOAD", "admin ok root SLOWLOG LEN")
 }

@@ -8,7 +8,8 @@ import (
 
 // shakeHands runs before the socket is attached, and blocks.
 func (c *conn) shakeHands() (err error) {
-	if turns := c.server.handshakes; turns != nil {
+	_, inner := c.socket.Conn.(*innerConn)
+	if turns := c.server.handshakes; turns != nil && !inner {
 		c.secure, err = turns.Shake(c.socket, c.departed)
 		c.output.Secure = c.secure
 	}

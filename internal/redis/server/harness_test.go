@@ -35,6 +35,8 @@ const testTimeout = 30 * time.Second
 
 // A fakeBackend runs calls for real on one store, when its test lets it.
 type fakeBackend struct {
+	connect func() (net.Conn, error) // of the last order
+
 	barriers atomic.Pointer[chan barrier] // unless nil, takes what AwaitDrains is given
 	heir     atomic.Pointer[Server]       // unless nil, is notified
 
@@ -208,7 +210,8 @@ func (*fakeBackend) AskOfWatches(_ watches.Request, done func(watches.Report)) {
 
 func (b *fakeBackend) Layout() *topology.Layout { return b.layout.Load() }
 
-func (b *fakeBackend) Admin(_ context.Context, args [][]byte) ([]byte, error) {
+func (b *fakeBackend) Admin(ctx context.Context, args [][]byte) ([]byte, error) {
+	b.locked(func() { b.connect = Connector(ctx) })
 	if !is(args[0], "echo") {
 		return nil, errors.New("no such order")
 	}

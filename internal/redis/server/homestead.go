@@ -180,7 +180,7 @@ func (c *conn) hsAdmin(args [][]byte) error {
 	words := cloneWords(args[1:]) // the backend may outlive its context
 	var answer []byte
 	var err error
-	c.block(func() { answer, err = c.server.options.Backend.Admin(ctx, words) })
+	c.block(func() { answer, err = c.server.options.Backend.Admin(c.withConnector(ctx), words) })
 	if c.input.Excuse(c.now); err != nil {
 		return refusal("ERR " + err.Error())
 	}

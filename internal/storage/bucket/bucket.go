@@ -12,6 +12,7 @@ import (
 	"io/fs"
 	"net/url"
 
+	"github.com/minio/minio-go/v7/pkg/credentials"
 	"golang.org/x/sync/errgroup"
 )
 
@@ -50,8 +51,11 @@ type Object struct {
 //	s3://bucket/prefix?endpoint=https://host&region=name&credentials=env
 //
 // Each of its calls fails once it has stalled for half a minute, and while its folder lacks the file MarkerName.
-func Open(address string) (Bucket, error) {
-	b, err := open(address)
+func Open(address string) (Bucket, error) { return openWatched(address, nil) }
+
+// openWatched takes the keys from where the URL says, unless it is given some.
+func openWatched(address string, keys *credentials.Credentials) (Bucket, error) {
+	b, err := open(address, keys)
 	if err != nil {
 		return nil, err
 	}
@@ -62,7 +66,7 @@ func Open(address string) (Bucket, error) {
 	return w, nil
 }
 
-func open(address string) (Bucket, error) {
+func open(address string, keys *credentials.Credentials) (Bucket, error) {
 	u, err := url.Parse(address)
 	switch {
 	case err != nil:
@@ -70,7 +74,7 @@ func open(address string) (Bucket, error) {
 	case u.User != nil:
 		return nil, errors.New("a bucket's URL takes no user or password, as it is shown in logs")
 	case u.Scheme == "s3":
-		return openS3(u)
+		return openS3(u, keys)
 	case u.Scheme != "file":
 		return nil, fmt.Errorf("%q is not a URL such as file:///folder or s3://bucket/prefix", address)
 	case u.Host != "" && u.Host != "localhost" || u.Path == "" || u.RawQuery != "" || u.Fragment != "":

@@ -2,7 +2,6 @@ package bucket
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"encoding/xml"
 	"errors"
@@ -10,7 +9,6 @@ import (
 	"io"
 	"net/http"
 	"net/url"
-	"os"
 	"slices"
 	"strings"
 
@@ -27,7 +25,7 @@ type s3 struct {
 }
 
 // openS3 guesses neither the server nor where the keys are, so it dials only what it was told to.
-func openS3(u *url.URL) (Bucket, error) {
+func openS3(u *url.URL, keys *credentials.Credentials) (Bucket, error) {
 	query, err := url.ParseQuery(u.RawQuery)
 	if err != nil {
 		return nil, fmt.Errorf("the options of an s3:// URL: %w", err)
@@ -37,23 +35,18 @@ func openS3(u *url.URL) (Bucket, error) {
 			return nil, fmt.Errorf("an s3:// URL takes endpoint, region and credentials, and not %q", option)
 		}
 	}
-	endpoint, err := url.Parse(cmp.Or(query.Get("endpoint"), os.Getenv("AWS_ENDPOINT_URL")))
+	endpoint, err := url.Parse(withDefaults(query).Get("endpoint"))
 	if err != nil || endpoint.Scheme != "https" && endpoint.Scheme != "http" || endpoint.Host == "" || strings.Trim(endpoint.Path, "/") != "" {
 		return nil, errors.New("an s3:// URL needs its server, as in s3://bucket/prefix?endpoint=https://s3.us-east-1.amazonaws.com, or else in $AWS_ENDPOINT_URL")
 	}
 	if u.Host == "" {
 		return nil, errors.New("an s3:// URL needs a bucket, as in s3://bucket/prefix")
 	}
-	options := &minio.Options{Secure: endpoint.Scheme == "https", Region: cmp.Or(query.Get("region"), os.Getenv("AWS_REGION")), MaxRetries: s3Attempts}
-	switch source := query.Get("credentials"); source {
-	case "", "env":
-		options.Creds = credentials.NewEnvAWS()
-	case "file":
-		options.Creds = credentials.NewFileAWSCredentials("", "")
-	case "role":
-		options.Creds = credentials.NewIAM("")
-	default:
-		return nil, fmt.Errorf("credentials is %q, and must be env, file or role", source)
+	options := &minio.Options{Secure: endpoint.Scheme == "https", Region: query.Get("region"), Creds: keys, MaxRetries: s3Attempts}
+	if keys == nil {
+		if options.Creds, err = keysFrom(query.Get("credentials")); err != nil {
+			return nil, err
+		}
 	}
 	transport, err := minio.DefaultTransport(options.Secure)
 	if err != nil {

@@ -27,6 +27,8 @@ const (
 	// A node can start without either of these, and learns them again from its peers.
 	Directory = "directory"
 	Holders   = "holders" // which instance has each name in the region
+	// Scratch is where a restore sorts. Each start deletes it.
+	Scratch = "scratch"
 )
 
 // formatLine ends a folder's identity. A release refuses one that names a later format than it reads, and quotes it.

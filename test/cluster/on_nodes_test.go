@@ -1,0 +1,67 @@
+package cluster
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/homestead-db/homestead/internal/lab/dev"
+	"github.com/homestead-db/homestead/internal/lab/dev/devtest"
+	"github.com/homestead-db/homestead/internal/storage/bucket/buckettest"
+)
+
+func TestNodesBackUpToAFolderAndRestoreThoughSomeFail(t *testing.T) {
+	const note = "homestead:restore"
+	url, keyFile := buckettest.Folder(t), filepath.Join(t.TempDir(), "key")
+	old := startWith(t, dev.Options{Shards: 12, Workload: twoNearRegions()})
+	old.must(os.WriteFile(keyFile, []byte(strings.Repeat("5a", 32)), 0o600))
+	keys := append(newKeys(usWest), newKeys(usEast)...)
+	old.incrementAll(usWest, keys...)
+	old.surely(usWest, "HS.MOVE", keys[0], usEast, "PIN")
+	total := old.fillOrders(12) + len(keys)
+	old.fault("kill", old.cluster.NodesOf(usWest)[2].Name)
+	old.expectTool(true, "has every write", "backup", "create", "--on-nodes", "--key-file", keyFile, "--to", url, "--addr", old.addrIn(usWest))
+	old.fault("kill", old.cluster.Regions...)
+	old.expectTool(true, "is sound", "backup", "verify", "--key-file", keyFile, "--from", url)
+
+	w := open(t, devtest.Start(t, dev.Options{Shards: 5, Workload: twoNearRegions()}).ManifestPath())
+	restore := []string{"restore", "--on-nodes", "--key-file", keyFile, "--from", url, "--addr", w.addrIn(usWest)}
+	w.expectTool(false, "only for a whole restore", append(restore, "--match", "*")...)
+	// The command's own requests would wait a minute for the note's leader.
+	paused := w.followersOf(usWest, w.leaderOf(usWest, note))[1]
+	run := w.startTool(t.TempDir(), restore...)
+	w.eventually("the writing to begin", func() error {
+		for range 2000 {
+			if begun, _ := w.do(usWest, "HEXISTS", note, 0).Bool(); begun {
+				return nil
+			} else if state, _ := w.do(usWest, "HS.FENCE").Slice(); len(state) > 0 && state[0] == "off" && w.at(usWest).DBSize(t.Context()).Val() > 0 {
+				return nil
+			}
+		}
+		return errors.New("the note lacks the first shard")
+	})
+	w.fault("pause", paused)
+	if said := run.expect(true).output.String(); !strings.Contains(said, fmt.Sprint("Restored ", total, " keys")) {
+		t.Fatalf("it should have restored %d keys:\n%s%s", total, said, &run.said)
+	}
+	w.incrementAll(usWest, keys...)
+	w.fault("resume", paused)
+	w.awaitReady()
+	w.expectEverywhere(2, keys...)
+	w.expectKeys(usEast, total, 0)
+	w.awaitHome(usWest, usEast, true, append(keys[len(keys)/2:], keys[0])...)
+}
+
+// The nodes are started first, and so lack the keys.
+func TestNodesUseTheCommandsKeysToS3(t *testing.T) {
+	old := open(t, devtest.Start(t, dev.Options{Shards: 2, Workload: twoNearRegions()}).ManifestPath())
+	w := open(t, devtest.Start(t, dev.Options{Shards: 3, Workload: twoNearRegions()}).ManifestPath())
+	url, keys := buckettest.S3(t), newKeys(usWest)
+	old.incrementAll(usWest, keys...)
+	old.expectTool(true, "has every write", "backup", "create", "--on-nodes", "--no-encrypt", "--to", url, "--addr", old.addrIn(usEast))
+	w.expectTool(true, fmt.Sprint("Restored ", len(keys), " keys"), "restore", "--on-nodes", "--from", url, "--addr", w.addrIn(usEast))
+	w.expectEverywhere(1, keys...)
+}
