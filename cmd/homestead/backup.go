@@ -374,7 +374,7 @@ before that. So a machine's wrong clock deletes nothing.`,
 		}
 		if dry {
 			verb = "Would delete"
-		} else if err := a.PruneJournals(cmd.Context(), latest); err != nil {
+		} else if err := a.PruneJournals(cmd.Context(), cutoff, latest); err != nil {
 			return err
 		}
 		_, err = fmt.Fprintf(cmd.OutOrStdout(), "%s %d copies of shards, with their logs, that ended before %s.\n", verb, count, archive.FormatDate(cutoff))

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -33,16 +34,16 @@ func (p *pruner) run(ctx context.Context, a *archive.Archive, shard topology.Sha
 }
 
 // prune spares the latest moment that all shards have, as another's backup may have stalled.
-func (p *pruner) prune(ctx context.Context, a *archive.Archive, shard topology.Shard) error {
+func (p *pruner) prune(ctx context.Context, a *archive.Archive, shard topology.Shard) (err error) {
 	ctx = archive.WithoutJournals(ctx)
 	newest, err := a.Newest(ctx, shard, archive.Forever)
-	if newest != nil && shard == 0 {
-		err = a.PruneJournals(ctx, newest.End.Date)
-	}
 	if newest == nil || err != nil {
 		return err
 	}
 	cutoff := newest.End.Date - stream.Date(p.keep)
+	if shard == 0 { // last, as it may take a while
+		defer func() { err = errors.Join(err, a.PruneJournals(ctx, cutoff, newest.End.Date)) }()
+	}
 	if due, err := a.Prune(ctx, shard, cutoff, true); len(due) == 0 {
 		return err
 	}

@@ -23,6 +23,7 @@ import (
 //   - A generation's own log never has a hole. Journals only lead further.
 //   - A marker in that log names the journal, and so does the head. Every slot exists while the marker does.
 //   - Erasures, writes without a date and a split's dates go straight to the log.
+//   - A ring that gets no page for abandonedTime may be pruned. So a page that is late counts only once the logs have it.
 
 const (
 	journalFormat  wire.Version = 8
@@ -38,6 +39,8 @@ const (
 	idleHeadTime = 10 * time.Minute
 	// checkInterval is how often the writer makes sure that its slots are there.
 	checkInterval = 5 * time.Minute
+	// A page is late if it is stored over lateTime after the last one was begun. abandonedTime is longer by any clock.
+	lateTime, abandonedTime = 15 * time.Second, 20 * time.Second
 )
 
 // A page has a piece for each of a journal's generations, though perhaps without entries. An unused slot's has none.
@@ -77,6 +80,7 @@ type Journal struct {
 	// spoiled says that the ring lacks a slot, or that a write to it has failed, and may yet land on a later page.
 	spoiled   bool
 	checkedAt time.Time
+	begunAt   time.Time // the last page, or else the ring
 }
 
 // NewJournal returns one that has stored nothing.
@@ -175,7 +179,9 @@ func (j *Journal) store(ctx context.Context, a *Archive, pieces map[*member]segm
 		return nil
 	}); err != nil {
 		return err
-	} else if _, err := a.save(ctx, slotName(j.name, j.serial), &p); err != nil {
+	}
+	began := time.Now()
+	if _, err := a.save(ctx, slotName(j.name, j.serial), &p); err != nil {
 		j.spoiled = true
 		return err
 	}
@@ -188,7 +194,16 @@ func (j *Journal) store(ctx context.Context, a *Archive, pieces map[*member]segm
 		m.pending.Entries, m.pending.End, m.bytes = append(m.pending.Entries, s.Entries...), s.End, m.bytes+effectBytes(s.Entries)
 		m.filing.Release(1)
 	}
+	if j.late() {
+		return j.close(ctx, a)
+	}
+	j.begunAt = began
 	return j.eachMember(ctx, parallelReads, j.announce)
+}
+
+// late asks the wall clock too, as the other stands still while a machine is suspended.
+func (j *Journal) late() bool {
+	return max(time.Since(j.begunAt), time.Since(j.begunAt.Round(0))) > lateTime
 }
 
 func (j *Journal) setMembers(members []*member) {
@@ -209,23 +224,24 @@ func (j *Journal) eachMember(ctx context.Context, atOnce int, f func(context.Con
 	})
 }
 
-// open makes sure of a sound ring. It goes by the wall clock, as one that has long stood still is pruned.
+// open makes sure of a sound ring.
 func (j *Journal) open(ctx context.Context, a *Archive, date stream.Date) error {
-	if j.name != "" && !j.spoiled && time.Since(j.checkedAt).Abs() >= checkInterval {
+	if j.name != "" && !j.spoiled && time.Since(j.checkedAt) >= checkInterval {
 		names, err := a.names(ctx, journalsFolder+j.name+"/")
 		if err != nil {
 			return err
 		}
-		j.spoiled, j.checkedAt = len(names) < slots, time.Now().Round(0)
+		j.spoiled, j.checkedAt = len(names) < slots, time.Now()
 	}
-	if j.spoiled {
+	if j.spoiled || j.name != "" && j.late() {
 		if err := j.close(ctx, a); err != nil {
 			return err
 		}
 	} else if j.name != "" {
 		return nil
 	}
-	j.name, j.serial, j.checkedAt = fmt.Sprintf("%s-%08x", date.Time().Format(generationDate), rand.Uint32()), slots, time.Now().Round(0)
+	j.name, j.serial, j.checkedAt = fmt.Sprintf("%s-%08x", date.Time().Format(generationDate), rand.Uint32()), slots, time.Now()
+	j.begunAt = j.checkedAt
 	err := inParallel(ctx, slots, func(ctx context.Context, i int) error {
 		_, err := a.save(ctx, slotName(j.name, uint64(i)), new(page))
 		return err

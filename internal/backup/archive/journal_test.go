@@ -9,9 +9,11 @@ import (
 	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/core/stream"
+	"github.com/homestead-db/homestead/internal/storage/bucket"
 )
 
 // journalTrial runs one on a fake clock.
@@ -89,13 +91,83 @@ func TestWhatAJournalHasTakenIsRestoredWhateverBefallsItsWriters(t *testing.T) {
 			r.keepUp(NewJournal(), must(r.resume()), 5)
 			r.check(r.audit("after the faults"))
 
-			r.check(r.archive.PruneJournals(r.Context(), r.date+2*abandonedAfter))
+			r.check(r.archive.PruneJournals(r.Context(), 0, r.date+2*abandonedAfter))
 			if left := r.objects(journalsFolder); len(left) > 0 {
 				r.Errorf("seed %d: pruning has left %q", seed, left)
 			}
 			r.check(r.audit("after pruning"))
 		})
 	}
+}
+
+func TestPruningTakesADeadWritersJournalAndLeavesALiveOne(t *testing.T) {
+	journalTrial(t, 4, func(r *trial) {
+		r.keepUp(NewJournal(), must(r.resume()), 5)
+		dead, j, g := r.objects(journalsFolder), NewJournal(), must(r.resume())
+		r.keepUp(j, g, 5)
+		live := slices.DeleteFunc(r.objects(journalsFolder), func(name string) bool { return slices.Contains(dead, name) })
+		pruned := make(chan error, 1)
+		go func() { pruned <- r.archive.PruneJournals(r.Context(), Forever, 0) }()
+		for ; len(pruned) == 0; time.Sleep(2 * time.Second) {
+			r.keepUp(j, g, 1)
+		}
+		if r.check(<-pruned); !slices.Equal(r.objects(journalsFolder), live) {
+			r.Errorf("pruning has left %q, and not %q", r.objects(journalsFolder), live)
+		}
+		r.check(r.audit("after pruning"))
+	})
+}
+
+// A stalling bucket calls a function before it stores the next page.
+type stalling struct {
+	bucket.Bucket
+	stall func()
+}
+
+func (s *stalling) Put(ctx context.Context, name string, data []byte) error {
+	if stall := s.stall; stall != nil && strings.HasPrefix(name, journalsFolder) {
+		s.stall = nil
+		stall()
+	}
+	return s.Bucket.Put(ctx, name, data)
+}
+
+func TestAWriterThatWasTakenForDeadReportsOnlyWhatTheBackupHas(t *testing.T) {
+	for _, amidAPage := range []bool{false, true} {
+		journalTrial(t, 5, func(r *trial) {
+			b := &stalling{Bucket: r.archive.bucket}
+			r.archive.bucket = b
+			j, g := NewJournal(), must(r.resume())
+			r.keepUp(j, g, 5)
+			prune := func() { r.check(r.archive.PruneJournals(r.Context(), Forever, 0)) }
+			if b.stall = prune; !amidAPage {
+				b.stall = nil
+				prune()
+			}
+			r.keepUp(j, g, 3)
+			if catalog := must(r.archive.Catalog(r.Context())); catalog.Latest() < g.End.Date || catalog.Damage() != nil {
+				r.Errorf("the backup reaches %d and not %d (%v)", catalog.Latest(), g.End.Date, catalog.Damage())
+			}
+			r.check(r.audit("after the writer has gone on"))
+		})
+	}
+}
+
+func TestPruningTakesAnUnfinishedCopyThatWouldAddNoMoment(t *testing.T) {
+	journalTrial(t, 6, func(r *trial) {
+		r.use(5)
+		unfinished := r.archive.NewGeneration(0, r.date, stream.Cursor{})
+		must(unfinished.NewCopyWriter(nil).Close(r.Context()))
+		r.use(50)
+		r.copy()
+		newest := must(r.resume())
+		for _, cutoff := range []stream.Date{newest.From - 1, newest.From} {
+			must(r.archive.Prune(r.Context(), 0, cutoff, false))
+			if left := r.objects(unfinished.folder); (len(left) == 0) != (cutoff == newest.From) {
+				r.Errorf("pruning at %d, with a copy of %d, has left %q", cutoff, newest.From, left)
+			}
+		}
+	})
 }
 
 func TestTheLossOfAnyObjectOfAJournalIsNamedOrCostsNothing(t *testing.T) {

@@ -258,19 +258,52 @@ func (a *Archive) Reaches(ctx context.Context, shard topology.Shard, date stream
 	}
 }
 
-// PruneJournals takes a date that the archive has reached. It deletes the journals that stood still long before that, as
-// their writers died, once their generations have all that they hold.
-func (a *Archive) PruneJournals(ctx context.Context, reached stream.Date) error {
+// PruneJournals deletes those that stand still, once their generations have all that they hold. It looks only at those
+// that end before a cutoff, or long before a date that the archive has reached. If there are any, it may take abandonedTime.
+func (a *Archive) PruneJournals(ctx context.Context, cutoff, reached stream.Date) error {
 	folders, err := a.names(ctx, journalsFolder)
-	for i := 0; i < len(folders) && err == nil; i++ {
-		journal, date := strings.TrimSuffix(folders[i], "/"), stream.Date(0)
+	if err != nil {
+		return err
+	}
+	return inParallel(ctx, len(folders), func(ctx context.Context, i int) error {
+		journal := strings.TrimSuffix(folders[i], "/")
 		if _, ours := dateIn(folders[i]); !ours {
-			continue
-		} else if date, err = a.journalDate(ctx, journal); err == nil && date < reached-abandonedAfter {
-			err = a.pruneJournal(ctx, journal)
+			return nil
+		} else if date, err := a.journalDate(ctx, journal); err != nil || date >= max(cutoff, reached-abandonedAfter) {
+			return err
+		} else if still, err := a.standsStill(ctx, journal); !still {
+			return err
+		}
+		return a.pruneJournal(ctx, journal)
+	})
+}
+
+// standsStill watches a journal for abandonedTime, or until it gets a page. Its dates cannot tell, as a writer may be hours behind.
+func (a *Archive) standsStill(ctx context.Context, journal string) (bool, error) {
+	first, err := a.lastSerial(ctx, journal)
+	last := first
+	for i := 0; i < 4 && err == nil && last == first; i++ {
+		select {
+		case <-ctx.Done():
+			return false, ctx.Err()
+		case <-time.After(abandonedTime / 4):
+			last, err = a.lastSerial(ctx, journal)
 		}
 	}
-	return err
+	return err == nil && last == first, err
+}
+
+func (a *Archive) lastSerial(ctx context.Context, journal string) (uint64, error) {
+	serials := make([]uint64, slots)
+	err := inParallel(ctx, slots, func(ctx context.Context, i int) error {
+		var p page
+		err := a.load(ctx, slotName(journal, uint64(i)), &p)
+		if serials[i] = p.Serial; errors.Is(err, ErrDamaged) {
+			return nil
+		}
+		return err
+	})
+	return slices.Max(serials), err
 }
 
 func (a *Archive) pruneJournal(ctx context.Context, journal string) error {

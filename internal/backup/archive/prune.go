@@ -32,7 +32,7 @@ func (a *Archive) Prune(ctx context.Context, shard topology.Shard, cutoff stream
 			if next = g; g.End.Date >= cutoff {
 				continue
 			}
-		case g.From >= min(cutoff, newest.End.Date-abandonedAfter):
+		case g.From >= min(cutoff, newest.End.Date-abandonedAfter) && next.From > cutoff: // or else it would add no date that is kept
 			continue
 		}
 		if pruned = append(pruned, g); !dry {

@@ -39,7 +39,7 @@ func jobAgainst(t *testing.T, code string, refuses func(words []string) bool) *j
 			}
 		}
 	})
-	return &job{near: near, cluster: &pull.Cluster{Origin: archive.Origin{Shards: 4}}, raised: true, lease: new(lease)}
+	return &job{near: near, cluster: &pull.Cluster{Origin: archive.Origin{Shards: 4}}, raised: true, lease: newLease()}
 }
 
 func TestARunThatIsGivenUpErasesNobodyAndLeavesNoNote(t *testing.T) {
