@@ -17,7 +17,7 @@ import (
 	"github.com/homestead-db/homestead/internal/backup/pull"
 	"github.com/homestead-db/homestead/internal/backup/task"
 	"github.com/homestead-db/homestead/internal/base/topology"
-	"github.com/homestead-db/homestead/internal/data/command"
+	"github.com/homestead-db/homestead/internal/data/restores"
 )
 
 // A whole restore may have the nodes read and write the shards. The command keeps the fence, the note and the lease, and
@@ -166,7 +166,7 @@ func (j *job) onNodes(ctx context.Context, shard topology.Shard, reading string,
 			f.Resumes = true
 			j.noteAbandoned()
 		}
-		if err == nil || failures == mostFailures || ctx.Err() != nil || errors.Is(err, errRevoked) || redis.HasErrorPrefix(err, command.LoadLiftedCode) {
+		if err == nil || failures == mostFailures || ctx.Err() != nil || errors.Is(err, errRevoked) || redis.HasErrorPrefix(err, restores.LoadLiftedCode) {
 			return err
 		}
 		j.count(func(*Result) {
