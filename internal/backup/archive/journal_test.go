@@ -133,18 +133,20 @@ func (s *stalling) Put(ctx context.Context, name string, data []byte) error {
 }
 
 func TestAWriterThatWasTakenForDeadReportsOnlyWhatTheBackupHas(t *testing.T) {
-	for _, amidAPage := range []bool{false, true} {
-		journalTrial(t, 5, func(r *trial) {
+	for seed := range uint64(8) {
+		journalTrial(t, seed, func(r *trial) {
 			b := &stalling{Bucket: r.archive.bucket}
 			r.archive.bucket = b
 			j, g := NewJournal(), must(r.resume())
-			r.keepUp(j, g, 5)
+			for range 5 {
+				r.keepUp(j, g, 1)
+			}
 			prune := func() { r.check(r.archive.PruneJournals(r.Context(), Forever, 0)) }
-			if b.stall = prune; !amidAPage {
+			if b.stall = prune; seed%2 == 0 {
 				b.stall = nil
 				prune()
 			}
-			r.keepUp(j, g, 3)
+			r.keepUp(j, g, 1)
 			if catalog := must(r.archive.Catalog(r.Context())); catalog.Latest() < g.End.Date || catalog.Damage() != nil {
 				r.Errorf("the backup reaches %d and not %d (%v)", catalog.Latest(), g.End.Date, catalog.Damage())
 			}
