@@ -33,7 +33,7 @@ Seven runs had 7,843,719 requests. They broke no rule of safety, but five broke 
 | `04ee13e7` | 4 | 17 single faults, with 16 MiB of `memory` | Three requests for a feed's stream were refused around a cut link |
 | `e7877c55` | 12, quiet | The same | One was |
 
-Those last were `XREADGROUP` and `XACK`, which got "overloaded: large or long requests" after 1.4 s. The cause was not traced. In two further runs of six cuts each, side by side, `e7877c55` had one such refusal in 305,909 requests, and v0.8.0 none in 309,643. All five were for the same stream. That is too few to call it new, or to say it is not.
+Those last were `XREADGROUP` and `XACK`, which got "overloaded: large or long requests" after 1.4 s. The cause was [a scrub after an erasure](../bugs/events/scrub-holds-up-a-feeds-readers.md). In two further runs of six cuts each, side by side, `e7877c55` had one such refusal in 305,909 requests, and v0.8.0 none in 309,643. All five were for the same stream. That is too few to call it new, or to say it is not.
 
 ## Changed tests, read a second time
 

@@ -21,7 +21,7 @@ import (
 // Safety does not rest on the parking, though. A partition has one current draft at most, and any
 // commit to the partition voids that, as does a change of feeds. A task whose draft is void starts again.
 
-// slowTime is how long a delivery goes on to further sends, while the receiver's other calls wait.
+// slowTime is how long a delivery goes on to further sends, or a scrub to further entries, while the partition's other calls wait.
 const slowTime = 25 * time.Millisecond
 
 // A draft is the result of a run in the background.

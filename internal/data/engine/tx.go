@@ -158,6 +158,9 @@ func (tx *Tx) Refuse(err error) {
 // ValueLost implements store.LossHandler. Nothing will mend such a value, so it is no cause to try again.
 func (tx *Tx) ValueLost() { tx.Refuse(ErrDamaged) }
 
+// Slow is Env.Slow, or false without one.
+func (tx *Tx) Slow() bool { return tx.Env.Slow != nil && tx.Env.Slow() }
+
 // Load reads from the store, for a step.
 func (tx *Tx) Load(space store.Space, key []byte) ([]byte, bool) {
 	if !tx.Step() {

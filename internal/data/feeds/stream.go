@@ -275,7 +275,7 @@ func (s *Stream) Redacted(e layout.Entry) (_ layout.Page, changed bool) {
 	return fields, !bytes.Equal(fields, e.Value)
 }
 
-// scrub takes one step, which rewrites up to so many entries. It reports whether the next cannot wait for the usual second.
+// scrub takes one step, which rewrites up to so many entries, while the stream's readers wait. It reports whether the next cannot wait for the usual second.
 func (s *Stream) scrub(most int) (hurry bool) {
 	if s.Erased.Zero() {
 		return false
@@ -291,7 +291,8 @@ func (s *Stream) scrub(most int) (hurry bool) {
 				redactions = append(redactions, layout.Entry{Name: bytes.Clone(e.Name), Value: fields})
 			}
 			s.Scrubbed, n, size = layout.IDOf(e.Name), n+1, size+len(e.Value)
-			return n < min(left.Count(), TendedEntries) && size < tendedBytes && len(redactions) < most && (s.Tx.Env.Brevity.Bounds() || s.Tx.StepsLeft > engine.MaxHomeSteps/2)
+			return n < min(left.Count(), TendedEntries) && size < tendedBytes && len(redactions) < most && !s.Tx.Slow() &&
+				(s.Tx.Env.Brevity.Bounds() || s.Tx.StepsLeft > engine.MaxHomeSteps/2)
 		})
 		for _, e := range redactions {
 			s.Store(e)

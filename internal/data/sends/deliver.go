@@ -39,7 +39,7 @@ func TakeParcel(tx *engine.Tx, commands Commands, op event.Op, encoded []byte) (
 func deliver(tx *engine.Tx, commands Commands, sends []event.Send, abandoned bool) *event.Receipt {
 	receipt := &event.Receipt{AtMillis: tx.Latest()}
 	for ; receipt.Done < len(sends); receipt.Done++ {
-		if receipt.Ran > 0 && tx.Env.Slow != nil && tx.Env.Slow() {
+		if receipt.Ran > 0 && tx.Slow() {
 			break
 		}
 		s, start := &sends[receipt.Done], tx.Savepoint()

@@ -318,3 +318,20 @@ func BenchmarkOneSlot(b *testing.B) {
 		check(s.Close())
 	}
 }
+
+// A search of the view opens an iterator over every table, and copies what it finds.
+func TestADetachedTransactionSearchesItsViewOnceForAName(t *testing.T) {
+	sh, slot, name := openShard(NewMemory(), testSlots), testSlots.First, []byte("page")
+	check(sh.Apply(appendPut(nil, slot, Members, name, []byte("old"))))
+	var tx Tx
+	for _, values := range [][2]string{{"old", "new"}, {"new", "newer"}} {
+		sh.Begin(&tx, slot)
+		tx.Detach()
+		check(sh.Apply(appendPut(nil, slot, Members, name, []byte(values[1]))))
+		var value []byte
+		if allocations := testing.AllocsPerRun(100, func() { value, _ = tx.Get(Members, name) }); allocations > 0 || string(value) != values[0] {
+			t.Errorf("a lookup gives %q for %q, with %v allocations", value, values[0], allocations)
+		}
+		check(tx.End())
+	}
+}
