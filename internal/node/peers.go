@@ -69,10 +69,10 @@ func (n *node) startHost() (stop func(), err error) {
 	connected := make(chan struct{})
 	options.Receive = func(from topology.NodeID, class transport.Class, frame []byte) {
 		if transport.OnMainLoop(from, class) {
-			n.receive(from, frame, n.loop.post)
+			n.receive(from, class, frame, n.loop.post)
 		} else {
 			<-connected
-			n.receive(from, frame, n.loop.deliver)
+			n.receive(from, class, frame, n.loop.deliver)
 		}
 	}
 	n.transport = transport.New(options)
@@ -107,9 +107,9 @@ const maxKeptEvents = 256
 
 var eventLists = sync.Pool{New: func() any { return new([]host.Event) }}
 
-func (n *node) receive(from topology.NodeID, frame []byte, deliver func(...host.Event) bool) {
+func (n *node) receive(from topology.NodeID, class transport.Class, frame []byte, deliver func(...host.Event) bool) {
 	memory := eventLists.Get().(*[]host.Event)
-	events, err := n.host.Accept(from, frame, *memory)
+	events, err := n.host.Accept(from, class, frame, *memory)
 	if err != nil {
 		n.logger.Warn("a peer sent a frame that is refused", "peer", from, "error", err)
 	}

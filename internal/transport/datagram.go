@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 
 	"github.com/klauspost/reedsolomon"
+
+	"github.com/homestead-db/homestead/internal/base/pool"
 )
 
 // A frame is repeated as Reed-Solomon shards, one to a datagram.
@@ -217,14 +219,15 @@ func (a *assembler) add(h datagramHeader, shard []byte) (frame []byte, ok bool) 
 	if f.incomplete--; f.incomplete > 0 {
 		return nil, false
 	}
-	frame, f.memory = f.memory[:h.length:h.length], nil
+	frame, f.memory = f.memory[:h.length], nil
 	clear(f.shards)
 	return frame, true
 }
 
 func (f *assembly) begin(h frameHeader, l layout) {
 	clear(f.shards)
-	*f = assembly{h, make([]byte, l.shards()*l.shardBytes), f.shards[:0], f.missing[:0], l.blocks, false}
+	pool.Put(f.memory)
+	*f = assembly{h, pool.Get(l.shards() * l.shardBytes), f.shards[:0], f.missing[:0], l.blocks, false}
 	for room := range slices.Chunk(f.memory, l.shardBytes) {
 		f.shards = append(f.shards, room[:0])
 	}

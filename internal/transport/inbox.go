@@ -1,5 +1,7 @@
 package transport
 
+import "github.com/homestead-db/homestead/internal/base/pool"
+
 // Limits on repeated frames that wait for an earlier one.
 const (
 	maxEarlyFrames = 4096
@@ -29,6 +31,8 @@ func (in *inbox) deliver(c *connection, sequence uint64, frame []byte) {
 	}
 	if sequence == in.delivered+1 {
 		in.advance(frame)
+	} else {
+		pool.Put(frame)
 	}
 }
 
@@ -42,6 +46,7 @@ func (in *inbox) awaits(c *connection, sequence uint64) bool {
 func (in *inbox) deliverRepeat(c *connection, sequence uint64, frame []byte) {
 	switch {
 	case c.isClosed() || !in.awaits(c, sequence):
+		pool.Put(frame)
 	case sequence == in.delivered+1:
 		in.advance(frame)
 	case len(in.early) < maxEarlyFrames && in.earlyBytes < maxEarlyBytes:

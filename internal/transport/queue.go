@@ -1,10 +1,10 @@
 package transport
 
 import (
-	"bytes"
 	"sync/atomic"
 	"time"
 
+	"github.com/homestead-db/homestead/internal/base/pool"
 	"github.com/homestead-db/homestead/internal/sys/poll"
 )
 
@@ -28,7 +28,7 @@ type outgoing struct {
 
 func (f *outgoing) keep() {
 	if !f.kept {
-		f.frame, f.kept = bytes.Clone(f.frame), true
+		f.frame, f.kept = pool.Clone(f.frame), true
 	}
 }
 

@@ -52,6 +52,9 @@ const Classes = int(classCount)
 // over UDP, and gain more from a steady rate.
 func (c Class) wantsThroughput() bool { return c == Bulk || c == Large }
 
+// Pooled reports whether the class's frames are received in buffers of package pool. They are mostly entries, whose lives are known.
+func (c Class) Pooled() bool { return c == Writes || c == Large }
+
 // LogValue names the class in logs.
 func (c Class) LogValue() slog.Value {
 	return slog.StringValue([classCount]string{"control", "calls", "bulk", "writes", "freight"}[c])
@@ -137,7 +140,7 @@ type Options struct {
 	Emulate func(peer topology.Region, timeout time.Duration) Path
 	// Loop serves the connections that OnMainLoop names. Its owner runs it.
 	Loop *poll.Loop
-	// Receive is given each frame, to keep. Calls for one sender and class do not
+	// Receive is given each frame, to keep or give to the pool. Calls for one sender and class do not
 	// overlap. On the main loop it must not block. Elsewhere that pushes back on the
 	// class's senders, and Close waits for it.
 	Receive func(from topology.NodeID, class Class, frame []byte)

@@ -1,6 +1,10 @@
 package transport
 
-import "sync"
+import (
+	"sync"
+
+	"github.com/homestead-db/homestead/internal/base/pool"
+)
 
 const (
 	// directBytes is the most that the caller of Send encrypts and writes itself.
@@ -156,7 +160,7 @@ func (w *writer) dropOldest() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if len(w.queue.frames) > 0 { // unless discarded
-		w.queue.pop()
+		pool.Put(w.queue.pop().frame)
 	}
 }
 

@@ -1,6 +1,10 @@
 package wire
 
-import "sync/atomic"
+import (
+	"sync/atomic"
+
+	"github.com/homestead-db/homestead/internal/base/pool"
+)
 
 // A Format is the version that a cluster writes in, as far as one process knows.
 // It only rises, and only to a version that every node reads. So whatever comes
@@ -30,12 +34,12 @@ func (f *Format) Append(buf []byte, v Value) []byte { return f.Version().Append(
 
 // Decode is the package's Decode for a stamped value, whose version it follows.
 func (f *Format) Decode(buf []byte, v Value) error {
-	return f.DecodeWith(new(Codec), buf, v)
+	return f.DecodeWith(new(Codec), buf, nil, v)
 }
 
-// DecodeWith is Decode with a codec that the caller keeps.
-func (f *Format) DecodeWith(c *Codec, buf []byte, v Value) error {
-	err := c.Decode(buf, v)
+// DecodeWith is the same for Codec.Decode.
+func (f *Format) DecodeWith(c *Codec, buf []byte, ref *pool.Ref, v Value) error {
+	err := c.Decode(buf, ref, v)
 	if err == nil {
 		f.Raise(c.Version())
 	}

@@ -9,9 +9,12 @@
 package wire
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
-	"math"
+	"slices"
+
+	"github.com/homestead-db/homestead/internal/base/pool"
 )
 
 // ErrMalformed reports input that is not the encoding of the expected type.
@@ -26,7 +29,8 @@ type Value interface {
 // first decoding error, the remaining fields decode as zero.
 type Codec struct {
 	buf      []byte
-	version  Version // zero stands for Oldest
+	ref      *pool.Ref // see DecoderOf
+	version  Version   // zero stands for Oldest
 	decoding bool
 	failed   bool
 }
@@ -36,15 +40,15 @@ func Append(buf []byte, v Value) []byte { return Oldest.Append(buf, v) }
 
 // Decode fills v from buf, which must hold nothing else. Byte slices in v
 // alias buf.
-func Decode(buf []byte, v Value) error { return new(Codec).Decode(buf, v) }
+func Decode(buf []byte, v Value) error { return new(Codec).Decode(buf, nil, v) }
 
 // Decode is the package's, for a caller that keeps a codec so as not to allocate one each time.
-// The codec is left with the version that it read.
-func (c *Codec) Decode(buf []byte, v Value) error {
-	*c = Decoder(buf)
+// The codec is left with the version that it read. For ref, see DecoderOf.
+func (c *Codec) Decode(buf []byte, ref *pool.Ref, v Value) error {
+	*c = DecoderOf(buf, ref)
 	v.Code(c)
 	c.Require(!c.More())
-	c.buf = nil
+	c.buf, c.ref = nil, nil
 	return c.Err()
 }
 
@@ -122,20 +126,17 @@ func (c *Codec) Bool(p *bool) {
 	}
 }
 
-// Bytes codes a byte string. A decoded one aliases the input.
+// Bytes codes a byte string. A decoded one aliases the input, unless that is the pool's.
 func (c *Codec) Bytes(p *[]byte) {
-	n := c.length(len(*p), math.MaxInt)
-	if c.decoding {
-		*p, c.buf = c.buf[:n:n], c.buf[n:]
-	} else {
-		c.buf = append(c.buf, *p...)
+	if c.Borrow(p); c.ref != nil {
+		*p = slices.Clip(bytes.Clone(*p))
 	}
 }
 
 // String codes a string.
 func (c *Codec) String(p *string) {
 	b := []byte(*p)
-	c.Bytes(&b)
+	c.Borrow(&b)
 	if c.decoding {
 		*p = string(b)
 	}

@@ -245,7 +245,7 @@ func (g *Group) applyChange(c change) {
 		g.leader.changing = false
 	}
 	if len(c.data) > 0 {
-		g.machine.Apply(g.applied, c.data)
+		g.machine.Apply(g.applied, c.data, nil)
 	}
 	// A cell that is in doubt has asked no region yet, so its members must not outrank any.
 	// Nor may any that are only presumed.

@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/homestead-db/homestead/internal/base/pool"
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/core/balance"
@@ -217,6 +218,8 @@ type Raft struct {
 	Entries    []raftpb.Entry
 	// Leisurely says that nobody waits for this append, or this acknowledgement.
 	Leisurely bool
+
+	ref *pool.Ref // to the entries' data, if they were decoded
 }
 
 // end returns the index of an append's last entry.
@@ -238,11 +241,14 @@ func (m *Raft) Code(c *wire.Codec) {
 	wire.Slice(c, &m.Entries, math.MaxInt, func(e *raftpb.Entry, c *wire.Codec) {
 		wire.Int(c, &e.Term)
 		wire.Int(c, &e.Type)
-		c.Bytes(&e.Data)
+		c.Borrow(&e.Data)
 		if index++; c.Decoding() {
 			e.Index = index
 		}
 	})
+	if len(m.Entries) > 0 {
+		c.Hold(&m.ref)
+	}
 }
 
 func wrap(m *raftMessage, ticket uint64) Raft {

@@ -1,6 +1,7 @@
 package group
 
 import (
+	"bytes"
 	"iter"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -29,6 +30,7 @@ func (l *Log) linkTo(index Index) link {
 	next := link{at: l.placeOf(index)}
 	if l.cached(index) {
 		next.entry = new(l.entry(index))
+		next.entry.Data = bytes.Clone(next.entry.Data) // as it may be evicted meanwhile
 	}
 	return next
 }

@@ -45,7 +45,7 @@ func (g *Group) setAside() {
 	for index := g.applied.Index + 1; g.log.base.Index < index && index <= g.log.last().Index; index++ {
 		if g.log.entries[index-g.log.base.Index-1].mayHaveWrites() {
 			for _, loaded := range g.log.load([]link{g.log.linkTo(index)}) {
-				g.machine.Apply(g.log.pointAt(index), loaded.Data)
+				g.machine.Apply(g.log.pointAt(index), loaded.Data, nil)
 			}
 		}
 	}

@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/homestead-db/homestead/internal/base/pool"
 	"github.com/homestead-db/homestead/internal/base/topology"
 )
 
@@ -17,7 +18,9 @@ type collectingMachine struct {
 	applied []byte
 }
 
-func (m *collectingMachine) Apply(_ Point, data []byte) { m.applied = append(m.applied, data...) }
+func (m *collectingMachine) Apply(_ Point, data []byte, _ *pool.Ref) {
+	m.applied = append(m.applied, data...)
+}
 
 // A record cannot be read from the disk until it is synced.
 func TestARetiredReplicaSetsAsideEntriesThatItHasYetToSync(t *testing.T) {

@@ -39,7 +39,7 @@ func BenchmarkFrame(b *testing.B) {
 	b.Run("decode", func(b *testing.B) {
 		var events []Event
 		for b.Loop() {
-			events, _ = h.Accept(1, env.frame, events[:0])
+			events, _ = h.Accept(1, transport.Calls, env.frame, events[:0])
 		}
 	})
 }

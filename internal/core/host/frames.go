@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/homestead-db/homestead/internal/base/pool"
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/core/cell"
@@ -52,11 +53,16 @@ func codeMessage(c *wire.Codec, shard *topology.Shard, message *wire.Value) {
 	messages.Code(c, message)
 }
 
-// Accept appends the events in a frame from another process, and keeps the
-// frame. It answers that process's reads on the spot where it can. Any goroutine
+// Accept appends the events in a frame from another process, and takes over the
+// frame, up to its capacity. It answers that process's reads on the spot where it can. Any goroutine
 // may call it, but one sender's frames of one class must come in order.
-func (h *Host) Accept(from topology.NodeID, frame []byte, events []Event) ([]Event, error) {
-	first, c := len(events), wire.Decoder(frame)
+func (h *Host) Accept(from topology.NodeID, class transport.Class, frame []byte, events []Event) ([]Event, error) {
+	var ref *pool.Ref
+	if class.Pooled() {
+		ref = pool.Share(frame)
+		defer ref.Release()
+	}
+	first, c := len(events), wire.DecoderOf(frame, ref)
 	var id founding.ID
 	codeHead(&c, &id)
 	if c.Require(c.Since(wire.Oldest)); c.Err() != nil {

@@ -44,7 +44,7 @@ func TestAGatewayKnowsTheFormatAsSoonAsTheFounding(t *testing.T) {
 		c, shard, message := wire.Newest.Encoder(nil), topology.Shard(0), wire.Value(answer)
 		codeHead(&c, &id)
 		codeMessage(&c, &shard, &message)
-		if _, err := h.Accept(from+1, c.Buffer(), nil); err != nil || h.Format() != wire.Floor {
+		if _, err := h.Accept(from+1, transport.Control, c.Buffer(), nil); err != nil || h.Format() != wire.Floor {
 			t.Fatalf("a stranger's frame left it in format %d (%v)", h.Format(), err)
 		}
 		h.founding.Receive(from+1, answer)
@@ -60,7 +60,7 @@ func TestAProcessJoinsNoClusterBelowTheFloor(t *testing.T) {
 		c, shard, message := version.Encoder(nil), topology.Shard(0), wire.Value(&founding.Answer{Record: founding.Record{ID: id}})
 		codeHead(&c, &id)
 		codeMessage(&c, &shard, &message)
-		return h.Accept(1, c.Buffer(), nil)
+		return h.Accept(1, transport.Control, c.Buffer(), nil)
 	}
 	if events, err := accept(wire.Floor-1, founding.NewID(1, wire.Floor-1)); len(events) > 0 || err == nil || !strings.Contains(err.Error(), "finish-upgrade") {
 		t.Errorf("an unfinished upgrade's node gives %d events and %v", len(events), err)

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/homestead-db/homestead/internal/base/pool"
 	"github.com/homestead-db/homestead/internal/base/wire"
 )
 
@@ -19,8 +20,10 @@ type Entry struct {
 	// tenure. Nothing that earlier leaders ordered can follow it.
 	Opens bool
 	// After names the handoffs, in other lanes, that must be held and applied first.
-	After   []Handoff
+	After []Handoff
+	// Payload lasts only for as long as the batch or the log that the entry is in has it, unless Ref is nil.
 	Payload []byte
+	Ref     *pool.Ref
 }
 
 // Code implements wire.Value.
@@ -28,7 +31,20 @@ func (e *Entry) Code(c *wire.Codec) {
 	e.Point.Code(c)
 	c.Bool(&e.Opens)
 	codeHandoffs(c, &e.After)
-	c.Bytes(&e.Payload)
+	c.Borrow(&e.Payload)
+	c.Hold(&e.Ref)
+}
+
+// Release lets go of the payload, for the batch or the log that the entry is in.
+func (e *Entry) Release() {
+	e.Ref.Release()
+	e.Ref = nil
+}
+
+func release(entries []Entry) {
+	for i := range entries {
+		entries[i].Release()
+	}
 }
 
 func (e *Entry) weight() int { return len(e.Payload) + entryOverheadBytes }
@@ -121,6 +137,7 @@ func (l *Log) extend(entries []Entry, source Source) {
 		if l.last++; len(l.recent) == cap(l.recent) {
 			l.recent = slices.Grow(l.recent, len(l.recent)) // it is trimmed at the front, so append's quarter is soon used up
 		}
+		e.Ref.Retain()
 		l.recent, l.sources = append(l.recent, e), append(l.sources, source)
 		l.unappliedBytes += e.weight()
 	}
@@ -150,11 +167,11 @@ func (l *Log) finalize(p Point) {
 	}
 }
 
-// advance marks the next entry as applied, and returns it.
+// advance marks the next entry as applied, and returns it, for the caller to release.
 func (l *Log) advance(keptBytes int) Entry {
 	l.Applied++
 	e := *l.cached(l.Applied)
-	if e.Opens {
+	if e.Ref.Retain(); e.Opens {
 		l.Tenure = e.Position
 	}
 	if l.Modern == 0 && e.modern() {
@@ -164,6 +181,7 @@ func (l *Log) advance(keptBytes int) Entry {
 	l.appliedBytes += e.weight()
 	for l.appliedBytes > keptBytes {
 		l.appliedBytes -= l.recent[0].weight()
+		l.recent[0].Release()
 		l.recent[0], l.recent = Entry{}, l.recent[1:]
 	}
 	return e

@@ -54,8 +54,9 @@ func (b *Batch) Code(c *wire.Codec) {
 	}
 }
 
-// Reset implements wire.Resettable.
+// Reset implements wire.Resettable. It releases the entries.
 func (b *Batch) Reset() {
+	release(b.Entries)
 	clear(b.Entries)
 	*b = Batch{Entries: b.Entries[:0]}
 }

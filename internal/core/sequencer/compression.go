@@ -35,7 +35,7 @@ func (p *Payload) codeEffects(c *wire.Codec) {
 		}
 		c.Bool(&compressed)
 	}
-	if c.Bytes(&stored); !c.Decoding() {
+	if c.Borrow(&stored); !c.Decoding() {
 		return
 	}
 	if p.Effects = stored; compressed {

@@ -42,7 +42,7 @@ func TestEffectsAreCompressedWhereThatPaysAndTheFormatAllows(t *testing.T) {
 		received.Reset()
 		sent.Effects = bytes.Clone(c.effects)
 		entry := codec.Append(c.version, nil, &sent)
-		if err := codec.Decode(entry, &received); err != nil || !bytes.Equal(received.Effects, c.effects) || !bytes.Equal(sent.Effects, c.effects) {
+		if err := codec.Decode(entry, nil, &received); err != nil || !bytes.Equal(received.Effects, c.effects) || !bytes.Equal(sent.Effects, c.effects) {
 			t.Errorf("%s: the effects have changed: %v", c.name, err)
 		} else if len(entry) < len(c.effects) != c.shrinks {
 			t.Errorf("%s: %d bytes became %d", c.name, len(c.effects), len(entry))
@@ -54,7 +54,7 @@ func TestMalformedCompressedEffectsAreRefused(t *testing.T) {
 	var codec wire.Codec
 	entry := codec.Append(6, nil, &Payload{Effects: repetitive(5000)})
 	at := bytes.Index(entry, binary.AppendUvarint(nil, 5000))
-	if entry[at]++; codec.Decode(entry, new(Payload)) == nil {
+	if entry[at]++; codec.Decode(entry, nil, new(Payload)) == nil {
 		t.Error("effects of the wrong length were accepted")
 	}
 	if effects := ExpandEffects(nil, binary.AppendUvarint(nil, 1<<31)); cap(effects) > 0 {

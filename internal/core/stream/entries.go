@@ -1,6 +1,7 @@
 package stream
 
 import (
+	"bytes"
 	"fmt"
 	"maps"
 	"slices"
@@ -155,7 +156,7 @@ func handoffsOf(e *lane.Entry) (after lane.Vector) {
 func convert(id lane.ID, e *lane.Entry) (_ Entry, err error) {
 	var p sequencer.Payload
 	if !e.Opens {
-		err = wire.Decode(e.Payload, &p)
+		err = wire.Decode(bytes.Clone(e.Payload), &p) // which the reader keeps
 	}
 	return Entry{Lane: id, Point: e.Point, After: handoffsOf(e), Date: Date(p.Date), Effects: p.Effects, Events: p.Events}, err
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/homestead-db/homestead/internal/core/lane"
 	"github.com/homestead-db/homestead/internal/lab/history"
+	"github.com/homestead-db/homestead/internal/transport"
 )
 
 func (w *world) laneOf(p *process, of int) *lane.Log { return &p.cells()[0].Lanes().Logs[of] }
@@ -54,7 +55,7 @@ func TestAnEarlyBatchCannotReplaceALaterLeadersEntries(t *testing.T) {
 		log, index := *w.laneOf(successor, 0), successor.cells()[0].Group().Last().Index
 		w.expect(log.Final < opening && log.Last().Position == opening, "the successor has %v", &log)
 		for _, frame := range held {
-			successor.life.receive(home, frame)
+			successor.life.receive(home, transport.Writes, frame)
 		}
 		w.run(20 * millisecond)
 		w.expect(successor.cells()[0].Group().Last().Index > index, "the batch never reached the cell's log")

@@ -4,10 +4,12 @@ import (
 	"log/slog"
 	"testing"
 
+	"github.com/homestead-db/homestead/internal/base/pool"
 	"github.com/homestead-db/homestead/internal/core/founding"
 	"github.com/homestead-db/homestead/internal/core/host"
 	"github.com/homestead-db/homestead/internal/storage/marks"
 	"github.com/homestead-db/homestead/internal/storage/store"
+	"github.com/homestead-db/homestead/internal/transport"
 )
 
 // The fuzz tests start from what a real cluster sent and stored.
@@ -42,7 +44,7 @@ func FuzzFrame(f *testing.F) {
 	leader, sender := w.leader(usWest).life, w.gateway(usWest)
 	w.cut([]*process{leader.process}, outward, w.processes)
 	f.Fuzz(func(t *testing.T, frame []byte) {
-		if err := w.attempt(func() { _, _ = leader.host.Accept(sender.node.ID, frame, nil) }); err != nil {
+		if err := w.attempt(func() { _, _ = leader.host.Accept(sender.node.ID, transport.Writes, pool.Clone(frame), nil) }); err != nil {
 			t.Fatal(err)
 		}
 	})

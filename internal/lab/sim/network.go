@@ -81,7 +81,7 @@ func (w *world) propagate(from, to *process, receiver *life, class transport.Cla
 		straggles := w.chance(n.straggle)
 		if straggles || w.chance(n.repeat) {
 			// It may well reach a later start of the process than it was meant for.
-			w.after(latency+w.between(0, n.delay), func() { to.life.arrive(from, bytes.Clone(frame)) })
+			w.after(latency+w.between(0, n.delay), func() { to.life.arrive(from, class, bytes.Clone(frame)) })
 		}
 		if straggles {
 			return
@@ -93,11 +93,11 @@ func (w *world) propagate(from, to *process, receiver *life, class transport.Cla
 	}
 	s := &link.sockets[class]
 	s.arrives = max(s.arrives, w.now+latency)
-	w.queue.push(s.arrives, func() { receiver.arrive(from, frame) })
+	w.queue.push(s.arrives, func() { receiver.arrive(from, class, frame) })
 }
 
-func (l *life) arrive(from *process, frame []byte) {
+func (l *life) arrive(from *process, class transport.Class, frame []byte) {
 	if l != nil {
-		l.do(func() { l.receive(from, frame) })
+		l.do(func() { l.receive(from, class, frame) })
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/lab/history"
+	"github.com/homestead-db/homestead/internal/transport"
 )
 
 // haunt has a home's leader order writes that its followers never get, one of them a traveller's. What it
@@ -37,7 +38,7 @@ func (n *nemesis) haunt(home topology.Region) (end func()) {
 	stop := n.repeatedly(func() {
 		for _, l := range held {
 			if n.chance(0.5) {
-				n.leader(l.to).life.arrive(ghost, l.frame)
+				n.leader(l.to).life.arrive(ghost, transport.Writes, l.frame)
 			}
 		}
 	})

@@ -10,6 +10,7 @@ import (
 	"github.com/homestead-db/homestead/internal/core/cell"
 	"github.com/homestead-db/homestead/internal/core/lane"
 	"github.com/homestead-db/homestead/internal/lab/history"
+	"github.com/homestead-db/homestead/internal/transport"
 )
 
 // scriptSeeds vary the timing under each script.
@@ -132,7 +133,7 @@ func (w *world) waylay(sender, receiver *process) (deliver func()) {
 	}
 	return func() {
 		for _, frame := range frames {
-			receiver.life.arrive(sender, frame)
+			receiver.life.arrive(sender, transport.Writes, frame)
 		}
 	}
 }

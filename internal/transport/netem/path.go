@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/homestead-db/homestead/internal/base/pool"
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/sys/poll"
 )
@@ -93,7 +94,9 @@ func (p *Path) Overtakes(due time.Duration, sequence uint64) bool {
 func (p *Path) Forget(upTo uint64) {
 	l := &p.stream
 	for len(l.frames) > 0 && l.frames[0].sequence <= upTo && p.inward.capacity.Load() == 0 {
-		p.inward.bytes.Add(uint64(l.shift().bytes))
+		f := l.shift()
+		p.inward.bytes.Add(uint64(f.bytes))
+		pool.Put(f.frame)
 		if l.timer.Stop(); len(l.frames) > 0 {
 			l.timer.Set(onGrid(l.frames[0].due))
 		}

@@ -15,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/homestead-db/homestead/internal/base/pool"
 	"github.com/homestead-db/homestead/internal/lab/dev"
 )
 
@@ -78,6 +79,9 @@ func Binary(t testing.TB) string {
 }
 
 var build = sync.OnceValues(func() (string, error) {
+	if err := os.Setenv(pool.PoisonVariable, "1"); err != nil {
+		return "", err
+	}
 	if path := os.Getenv("HOMESTEAD_BINARY"); path != "" {
 		return filepath.Abs(path)
 	}
