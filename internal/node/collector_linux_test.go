@@ -14,7 +14,7 @@ func TestMemoryThatTheRuntimeDoesNotKnowOfIsCounted(t *testing.T) {
 		t.Fatal(err)
 	}
 	debug.FreeOSMemory()
-	if other := measureHeap().otherBytes; other < bytes/4 {
+	if other := measureHeap(heap{}).otherBytes; other < bytes/4 {
 		t.Errorf("%d MiB are counted", other>>20)
 	}
 	if err := unix.Munmap(memory); err != nil {

@@ -35,7 +35,7 @@ func TestGarbageIsBoundedAndWhatIsInUseIsNot(t *testing.T) {
 		}
 	}
 	calls := budget.For(memory)
-	watchHeap(memory, math.MaxInt64, true, calls)
+	watchHeap(memory, math.MaxInt64, true, calls, heap{})
 	awaitLimit(memory, 2*memory)
 	if room := calls.CallRoom(); room < memory || room > 2*memory {
 		t.Errorf("an empty heap leaves calls %d bytes", room)
@@ -61,5 +61,13 @@ func TestCallsGetNoMemoryThatTheMachineLacks(t *testing.T) {
 	h := heap{liveBytes: 700 << 20, overheadBytes: 60 << 20}
 	if room := h.callRoom(464<<20, 768<<20); room != 8<<20 {
 		t.Errorf("calls may take %d MiB", room>>20)
+	}
+}
+
+func TestTablesEarnGarbageOnlyWhileCollectionsAreFrequent(t *testing.T) {
+	for dueMiB, percent := range map[int64]int{0: 50, 100: 50, 200: 100, 5000: 200} {
+		if h := (heap{liveBytes: 200 << 20, tableBytes: 600 << 20, dueBytes: dueMiB << 20}); h.percent() != percent {
+			t.Errorf("with %d MiB due, garbage may come to %d%%, not %d", dueMiB, h.percent(), percent)
+		}
 	}
 }
