@@ -28,10 +28,8 @@ type delayed struct {
 	since, until time.Duration
 }
 
-func (rt *route) bypassing() bool { return rt.target.region != rt.self.Region }
-
 // delayBypass notes another region's answer, and reports whether that has to wait.
-func (rt *route) delayBypass(r *forward.Request) bool {
+func (rt *route) delayBypass(r *forward.Request, region topology.Region) bool {
 	b, floor := &rt.bypass, r.Seen
 	if old := rt.floor.Load(); old != nil {
 		floor.Merge(old)
@@ -39,7 +37,7 @@ func (rt *route) delayBypass(r *forward.Request) bool {
 	rt.floor.Store(&floor)
 	now, wait := rt.env.Now(), bypassTime-timing.Shorten(r.Age)
 	b.floorUntil = now + bypassTime
-	if r.Trip += rt.rtt(rt.target.region); wait > 0 {
+	if r.Trip += rt.rtt(region); wait > 0 {
 		if b.delayed = append(b.delayed, delayed{r, now, now + wait}); len(b.delayed) == 1 {
 			b.askAt = 0
 		}

@@ -25,8 +25,8 @@ type fences struct {
 	// repeated are the streams whose stray, a ONCE write, has been sent again to
 	// another cell. If that cell answers, the stray can do nothing more.
 	repeated map[orderKey]bool
-	// awaited counts each stream's stragglers, which bar the way to every cell.
-	awaited map[orderKey]int
+	// awaited are the streams with calls on a former leg, which bar the way to every cell.
+	awaited map[orderKey]bool
 	// held are the calls that have come to a fence, in order. None can pass before liftAt.
 	held   []*forward.Request
 	liftAt time.Duration
@@ -44,7 +44,7 @@ func straysOutside(cells topology.RegionSet, region topology.Region) bool {
 
 // hold keeps a call that must not go to a region's cell yet, and reports whether it did.
 func (fs *fences) hold(r *forward.Request, to topology.Region, now time.Duration) bool {
-	if fs.ended == nil && fs.repeated == nil && len(fs.awaited) == 0 {
+	if fs.ended == nil && len(fs.repeated)+len(fs.awaited) == 0 {
 		return false
 	}
 	if len(fs.held) == 0 {
@@ -52,7 +52,7 @@ func (fs *fences) hold(r *forward.Request, to topology.Region, now time.Duration
 	}
 	if f := fs.ended[keyOf(r)]; now < f.until && straysOutside(f.cells, to) {
 		fs.liftAt = min(fs.liftAt, f.until)
-	} else if !fs.repeated[keyOf(r)] && fs.awaited[keyOf(r)] == 0 {
+	} else if !fs.repeated[keyOf(r)] && !fs.awaited[keyOf(r)] {
 		return false
 	}
 	fs.held = append(fs.held, r)
@@ -86,14 +86,15 @@ func (fs *fences) landed(r *forward.Request, to topology.Region) {
 	}
 }
 
-// await notes that a call has become a straggler, or with -1 that it has ended.
-func (fs *fences) await(r *forward.Request, change int) {
-	if fs.awaited == nil {
-		fs.awaited = make(map[orderKey]int)
-	}
-	if fs.awaited[keyOf(r)] += change; fs.awaited[keyOf(r)] == 0 {
-		delete(fs.awaited, keyOf(r))
+// await notes whether a stream has calls on a former leg.
+func (fs *fences) await(key orderKey, has bool) {
+	if !has {
+		delete(fs.awaited, key)
 		fs.liftAt = 0
+	} else if fs.awaited == nil {
+		fs.awaited = map[orderKey]bool{key: true}
+	} else {
+		fs.awaited[key] = true
 	}
 }
 

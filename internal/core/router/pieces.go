@@ -79,61 +79,60 @@ type download struct {
 }
 
 // startDownload takes an outcome that has only the first piece of its reply.
-func (rt *route) startDownload(s *slot, number uint64, first call.Result, rest int) {
+func (l *leg) startDownload(s *slot, number uint64, first call.Result, rest int) {
 	d := &download{result: first, bytes: len(first.Reply) + rest}
 	if s.download = d; s.request.Kind.Changes() {
-		d.account.Settle(rt.budget, d.bytes)
-	} else if !d.account.Grow(rt.budget, d.bytes) {
-		s.request.Refuse(rt.budget.Cause())
+		d.account.Settle(l.rt.budget, d.bytes)
+	} else if !d.account.Grow(l.rt.budget, d.bytes) {
+		s.request.Refuse(l.rt.budget.Cause())
 		return
 	}
 	var room []byte
 	allocate := func() { room = append(make([]byte, 0, d.bytes), first.Reply...) }
 	begin := func() {
-		if s := rt.sent.At(number); s != nil && s.download == d {
+		if s := l.sent.At(number); s != nil && s.download == d {
 			d.result.Reply = room
-			rt.pull(number, d)
+			l.pull(number, d)
 		}
 	}
 	if d.bytes > 4*pieceBytes { // clearing it takes long
-		rt.env.Background(allocate, begin)
+		l.rt.env.Background(allocate, begin)
 	} else {
 		allocate()
 		begin()
 	}
 }
 
-func (rt *route) pull(number uint64, d *download) {
+func (l *leg) pull(number uint64, d *download) {
 	m := &Pull{Number: number, Offset: len(d.result.Reply), Bytes: pieceBytes}
-	if rt.bypassing() {
+	if l.bypassing() {
 		m.Bytes = farPieceBytes
 	}
-	rt.env.Send(rt.target.node, m)
+	l.rt.env.Send(l.target.node, m)
 }
 
-func (rt *route) onPiece(from topology.NodeID, m *Piece) {
-	s := rt.sent.At(m.Number)
-	if s == nil || s.download == nil || from != rt.target.node || m.Offset != len(s.download.result.Reply) {
+func (l *leg) onPiece(s *slot, m *Piece) {
+	if s.download == nil || m.Offset != len(s.download.result.Reply) {
 		return
 	}
 	d := s.download
-	d.result.Reply, rt.heardAt = append(d.result.Reply, m.Data...), rt.env.Now()
+	d.result.Reply, l.heardAt = append(d.result.Reply, m.Data...), l.rt.env.Now()
 	if len(d.result.Reply) < d.bytes {
-		rt.pull(m.Number, d)
+		l.pull(m.Number, d)
 	} else {
 		s.request.End(d.result)
 	}
 }
 
 // endDownload lets go of a slot's download, if it has one, and of what the leader still keeps.
-func (rt *route) endDownload(s *slot) {
+func (l *leg) endDownload(s *slot) {
 	d := s.download
 	if d == nil {
 		return
 	}
 	if len(d.result.Reply) < d.bytes {
-		rt.env.Send(rt.target.node, &Pull{Number: s.request.Number})
+		l.rt.env.Send(l.target.node, &Pull{Number: s.request.Number})
 	}
-	d.account.Settle(rt.budget, 0)
+	d.account.Settle(l.rt.budget, 0)
 	s.download = nil
 }

@@ -106,8 +106,10 @@ func (s *Shard) tellSeekers(a *cell.Announcement) {
 
 func (s *Shard) onInquiry(from topology.NodeID, m *Inquiry) {
 	if m.Answer {
-		if rt := s.route(m.ForCell); from == rt.target.node {
-			rt.heardAt = s.env.Now()
+		for l := range s.route(m.ForCell).legs {
+			if from == l.target.node {
+				l.heardAt = s.env.Now()
+			}
 		}
 	} else if replica := s.env.Replica(); replica != nil && replica.HasCalls() || len(s.uploads) > 0 {
 		s.env.Send(from, &Inquiry{ForCell: m.ForCell, Answer: true})

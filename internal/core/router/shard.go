@@ -69,11 +69,8 @@ func (s *Shard) route(orders bool) *route {
 		place = &s.orders
 	}
 	if *place == nil {
-		*place = &route{
-			Shard: s, forCell: orders, sent: ring.From[slot](s.env.Random() >> 1),
-			overtaking: overtaking{reads: ring.From[overtaker](s.env.Random() >> 1)},
-			contacts:   make([]contact, len(s.cluster.Regions)),
-		}
+		rt := &route{Shard: s, forCell: orders, contacts: make([]contact, len(s.cluster.Regions))}
+		rt.leg, *place = &leg{rt: rt, sent: ring.From[slot](s.env.Random() >> 1)}, rt
 	}
 	return *place
 }
@@ -81,7 +78,7 @@ func (s *Shard) route(orders bool) *route {
 // Submit starts a prepared call on its way. Advance sends it.
 func (s *Shard) Submit(r *forward.Request) {
 	rt := s.route(r.Kind.ForCell())
-	r.Owner, rt.expireAt = rt, min(rt.expireAt, giveUpAt(r))
+	rt.expireAt = min(rt.expireAt, giveUpAt(r))
 	rt.waiting.Push(r)
 }
 
@@ -98,12 +95,16 @@ func (s *Shard) Receive(from topology.NodeID, message wire.Value) {
 	case *Inquiry:
 		s.onInquiry(from, m)
 	case *Outcome:
-		s.route(m.ForCell).onOutcome(from, m)
+		if l, slot := s.route(m.ForCell).legOf(m.Number, from); l != nil && slot.download == nil {
+			l.onOutcome(slot, m)
+		}
 		m.release()
 	case *Pull:
 		s.onPull(from, m)
 	case *Piece:
-		s.route(false).onPiece(from, m)
+		if l, slot := s.route(false).legOf(m.Number, from); l != nil {
+			l.onPiece(slot, m)
+		}
 	case *cell.Announcement:
 		s.route(false).onAnnouncement(from, m)
 		if s.orders != nil {
