@@ -134,6 +134,7 @@ func (f forwarding) Lane(id lane.ID) forward.Lane {
 	}
 	if owner == f.self.Region {
 		state.Open = state.Open && f.sequencer(id) != nil
+		state.Early = !state.Open && f.replicator.Tenure(id) == 0 && f.running(id) != nil && f.Leads()
 		state.Leased, state.Trip = f.replicator.Leased(id), f.replicator.PartnerTrip()
 	} else {
 		state.Trip = f.replicator.Trip(owner)
@@ -151,7 +152,7 @@ func (f forwarding) Send(home topology.Region, m *call.ForwardRequest) {
 }
 
 func (f forwarding) Run(m *call.ForwardRequest, hash uint64, header *partition.Header, now time.Duration) bool {
-	s := f.sequencer(m.Lane)
+	s := f.running(m.Lane)
 	if s == nil || s.Tenure != m.Tenure {
 		return false // the lane will show that the tenure has ended
 	}

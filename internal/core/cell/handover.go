@@ -11,12 +11,16 @@ import (
 	"github.com/homestead-db/homestead/internal/core/group"
 	"github.com/homestead-db/homestead/internal/core/lane"
 	"github.com/homestead-db/homestead/internal/core/relay"
+	"github.com/homestead-db/homestead/internal/core/sequencer"
 )
 
 // A new leader would serve no read of a lane until it had heard from its owner, and the other regions
 // would write to the old one until they had heard from the new. So a leader that hands over sends its
 // successor its proofs of freshness, and for a moment passes letters on. Package lab/model/succeeding
 // has the rules for the first. The second needs none, as any letter may come late or twice.
+//
+// Nor would it order a write until its own opening was final, a round trip later. So it is also sent the lanes'
+// leases, and what their unapplied entries change. It orders all other writes at once: see forward.OpenEarly.
 
 const (
 	// passingTime outlasts the round trip in which the farthest region learns of the new leader.
@@ -29,12 +33,26 @@ const (
 type Handover struct {
 	Succession group.Succession
 	Proofs     lane.Proofs
+	Tenures    []EndedTenure
+}
+
+// An EndedTenure is one of the former leader's.
+type EndedTenure struct {
+	Lane      lane.ID
+	Opening   lane.Position
+	Footprint sequencer.Footprint
 }
 
 // Code implements wire.Value.
 func (m *Handover) Code(c *wire.Codec) {
 	m.Succession.Code(c)
-	m.Proofs.Code(c)
+	if m.Proofs.Code(c); c.Since(8) {
+		wire.Slice(c, &m.Tenures, topology.MaxRegions, func(t *EndedTenure, c *wire.Codec) {
+			wire.Int(c, &t.Lane)
+			wire.Int(c, &t.Opening)
+			t.Footprint.Code(c)
+		})
+	}
 }
 
 // handover is a replica's part in one, on either side.
@@ -69,7 +87,13 @@ func (m machine) HandOver(to *group.Successor) {
 			proofs.Lanes[id].AsOf = 0
 		}
 	}
-	m.env.Send(to.ID, &Handover{to.Succession, proofs})
+	message := &Handover{Succession: to.Succession, Proofs: proofs}
+	for s := range l.owned {
+		if footprint, ok := s.Footprint(); ok {
+			message.Tenures = append(message.Tenures, EndedTenure{s.Lane, s.Tenure, footprint})
+		}
+	}
+	m.env.Send(to.ID, message)
 }
 
 // passOn sends a letter to the member that the replica has just handed over to, and reports whether it did.
@@ -111,8 +135,22 @@ func (l *leader) inherit() {
 		l.logger.Debug("going on from the last leader's proofs of freshness")
 		l.replicator.Inherit(&h.received.Proofs)
 		l.applyFinal()
+		for i := range h.received.Tenures {
+			l.succeed(&h.received.Tenures[i])
+		}
 	}
 	for _, m := range h.letters {
 		l.onPassedLetter(m.Passed)
+	}
+}
+
+// succeed starts a lane's sequencer a round trip early, if it may.
+func (l *leader) succeed(t *EndedTenure) {
+	if int(t.Lane) >= len(l.sequencers) {
+		return
+	}
+	if opening, ok := l.replicator.Succession(t.Lane, t.Opening); ok && l.forwarder.OpenEarly(t.Lane, opening, t.Footprint.Lookup()) {
+		l.logger.Debug("ordering writes before the opening is final")
+		l.startSequencer(t.Lane)
 	}
 }

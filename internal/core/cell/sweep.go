@@ -8,6 +8,7 @@ import (
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/core/forward"
+	"github.com/homestead-db/homestead/internal/core/lane"
 	"github.com/homestead-db/homestead/internal/core/sequencer"
 	"github.com/homestead-db/homestead/internal/data/command"
 	"github.com/homestead-db/homestead/internal/data/layout"
@@ -198,8 +199,10 @@ func (l *leader) vacateDue(now time.Duration) {
 // safe whatever the partition holds, and however busy it is.
 func (c *Cell) Vacate(name []byte) {
 	if c.leader != nil {
-		for s := range c.leader.owned {
-			s.Vacate(name)
+		for id := range c.leader.sequencers {
+			if s := c.leader.sequencer(lane.ID(id)); s != nil {
+				s.Vacate(name)
+			}
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/homestead-db/homestead/internal/core/call"
+	"github.com/homestead-db/homestead/internal/core/lane"
 )
 
 func TestAReadWhoseReceiptHasNoReplyNeverRunsBehindALaterCall(t *testing.T) {
@@ -17,7 +18,7 @@ func TestAReadWhoseReceiptHasNoReplyNeverRunsBehindALaterCall(t *testing.T) {
 			after: func(r *rig, m *call.ForwardResponse) { r.HandedOff(there, []byte("user")); r.Receive(m) },
 			want:  []string{"first", "last", "read"},
 		},
-		"the tenure ends":      {after: func(r *rig, _ *call.ForwardResponse) { r.Opened(there, 2) }, want: []string{"first", "last", "read refused"}},
+		"the tenure ends":      {after: func(r *rig, _ *call.ForwardResponse) { r.Opened(there, lane.Point{Position: 2}) }, want: []string{"first", "last", "read refused"}},
 		"the response is lost": {after: func(r *rig, _ *call.ForwardResponse) { r.pass(call.Timeout) }, want: []string{"first", "last", "read refused"}},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -28,6 +28,7 @@ type channel struct {
 	id     uint64
 	lane   lane.ID
 	tenure lane.Position
+	early  *early // nil once that has been applied
 
 	sent     ring.Queue[*Request] // nil for those that have left
 	sequence uint64               // of the last logged request

@@ -95,7 +95,7 @@ func (f *Forwarder) sendHome(r *Request, detour bool, now time.Duration) (held b
 		return false
 	}
 	ch, state := f.channels[header.Lane], f.laneAt(header.Lane, now)
-	local, open := state.Owner == f.region, state.Open || state.Succeeded && !logged
+	local, open := state.Owner == f.region, state.Open || state.Succeeded && !logged || state.Early && f.admitsEarly(ch, r)
 	switch patientUntil := min(r.Arrived, max(state.FreshUntil, f.servingFrom)) + readTimeout; {
 	case detour && now < patientUntil:
 		f.holdForLane(r, ch.lane, patientUntil)

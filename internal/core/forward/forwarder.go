@@ -96,6 +96,8 @@ type Lane struct {
 	Open bool
 	// Succeeded says the same of an owner whose opening the cell has yet to apply, which takes only reads that are not logged.
 	Succeeded bool
+	// Early says the same of this cell, which then takes only some writes: see OpenEarly.
+	Early bool
 	// Leased says, if this cell is the owner, that no other region can have taken over.
 	Leased bool
 	// FreshUntil is when the local copy gets too old to read, and Applied how far it goes.

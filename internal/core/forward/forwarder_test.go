@@ -6,6 +6,7 @@ import (
 
 	"github.com/homestead-db/homestead/internal/base/timing"
 	"github.com/homestead-db/homestead/internal/core/call"
+	"github.com/homestead-db/homestead/internal/core/lane"
 )
 
 func TestOwnWriteEndsOnceItsEntryIsApplied(t *testing.T) {
@@ -44,7 +45,7 @@ func TestNewTenureIsSentWhatTheLastDidNotRun(t *testing.T) {
 	r := newRig(t, there)
 	r.submit(call.Write, 1, "a")
 	old := r.expectSent("a")[0]
-	r.Opened(there, 9)
+	r.Opened(there, lane.Point{Position: 9})
 	if m := r.expectSent("a")[0]; m.Tenure != 9 || m.Sequence != 1 {
 		t.Errorf("it was sent as %+v", m)
 	}
@@ -63,7 +64,7 @@ func TestFormerLeaderKeepsOnlyWhatTheLaneWillSettle(t *testing.T) {
 	r.expectEnded("read returned", "held returned")
 	r.pass(time.Second)
 	r.Applied(there, 1, []call.Receipt{{ID: sent[0].ID}})
-	r.Opened(there, 2)
+	r.Opened(there, lane.Point{Position: 2})
 	r.expectEnded("written", "lost returned")
 	r.expectSent()
 }

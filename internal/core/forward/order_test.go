@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/homestead-db/homestead/internal/core/call"
+	"github.com/homestead-db/homestead/internal/core/lane"
 )
 
 // The first read rests on a closed entry, and is queued behind another connection's write in the next.
@@ -25,7 +26,7 @@ func TestAWriteThatIsKnownToHaveRunIsNeverSentAgain(t *testing.T) {
 	r := newRig(t, there)
 	r.submit(call.Write, 1, "a")
 	r.Receive(response(r.expectSent("a")[0], 3, 1))
-	r.Opened(there, 2)
+	r.Opened(there, lane.Point{Position: 2})
 	r.expectSent()
 	r.expectEnded("a unknown")
 }

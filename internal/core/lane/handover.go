@@ -22,13 +22,20 @@ type Proofs struct {
 type Proof struct {
 	Final Point
 	AsOf  time.Duration
+	// If the former leader owned the lane, Head is the last entry that it ever appended, and LeaseEnd that of its lease.
+	// The other regions have promised that to the cell's epoch, whoever leads.
+	Head     Point
+	LeaseEnd time.Duration
 }
 
 // Code implements wire.Value.
 func (m *Proofs) Code(c *wire.Codec) {
 	wire.Slice(c, &m.Lanes, topology.MaxRegions, func(p *Proof, c *wire.Codec) {
 		p.Final.Code(c)
-		wire.Int(c, &p.AsOf)
+		if wire.Int(c, &p.AsOf); c.Since(8) {
+			p.Head.Code(c)
+			wire.Int(c, &p.LeaseEnd)
+		}
 	})
 	wire.Ints(c, &m.HeardAt, topology.MaxRegions)
 	wire.Int(c, &m.SteadySince)
@@ -40,7 +47,11 @@ func (e *Replicator) Proofs(translate func(time.Duration) time.Duration) Proofs 
 	// No proof outlasts the moment at which this leader would have found itself isolated, and stopped its reads.
 	latest := e.isolatedAt() - timing.Staleness
 	for _, t := range e.lanes {
-		m.Lanes = append(m.Lanes, Proof{t.log.PointAt(t.log.Final), translate(min(t.fresh.asOf, latest))})
+		p := Proof{Final: t.log.PointAt(t.log.Final), AsOf: translate(min(t.fresh.asOf, latest))}
+		if own := t.tenure; own != nil {
+			p.Head, p.LeaseEnd = own.head, translate(own.leaseEnd)
+		}
+		m.Lanes = append(m.Lanes, p)
 	}
 	for _, p := range e.peers {
 		m.HeardAt[p.region] = translate(p.hearsUsAt)
@@ -58,11 +69,32 @@ func (e *Replicator) Inherit(m *Proofs) {
 		p := m.Lanes[t.id]
 		t.log.finalize(p.Final)
 		t.fresh.expect(p.AsOf, p.Final)
+		if own := t.tenure; own != nil && own.epoch == p.Head.Epoch && own.opening == p.Head.Position+1 && t.log.Holds(p.Head) {
+			own.leaseEnd, own.succeeds = p.LeaseEnd, true
+		}
 	}
 	for _, p := range e.peers {
 		p.hearsUsAt = m.HeardAt[p.region]
 	}
 	e.steadySince, e.predecessor.waitsUntil = m.SteadySince, e.started+silenceTime
+}
+
+// Succession returns the opening of this leader's tenure, if that follows the very last entry of its predecessor's, whose own
+// opening, at some position, has been applied. Only an opening can then ever take the place of this one, or come before it.
+func (e *Replicator) Succession(id ID, former Position) (opening Point, ok bool) {
+	t := e.lanes[id]
+	if own := t.tenure; own != nil && own.succeeds && t.log.Tenure == former {
+		return own.head.At(own.opening), true
+	}
+	return Point{}, false
+}
+
+// Opening is Tenure, whether or not the entry has been applied.
+func (e *Replicator) Opening(id ID) Position {
+	if own := e.lanes[id].tenure; own != nil {
+		return own.opening
+	}
+	return 0
 }
 
 // predecessor is a leader that has just handed over. It answers its last callers once the cell's log says that their writes are final.

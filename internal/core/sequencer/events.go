@@ -92,10 +92,12 @@ func (s *Sequencer) takeEvents(r *call.Request, committed bool) {
 		case e.Kind == event.Installed:
 			s.must(event.Decode(bytes.Clone(e.Body), &catalog))
 			s.setFeeds(&catalog)
+			s.laneChangedAt = s.nextPosition()
 		case e.Kind == event.Progressed: // which may cover this very entry
 			s.entry.watched = true
 		case e.Kind == event.Split:
 			s.commitStep(e.Body)
+			s.laneChangedAt = s.nextPosition()
 		}
 	}
 }

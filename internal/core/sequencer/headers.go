@@ -106,6 +106,7 @@ func (s *Sequencer) dropHeader(slot topology.Slot, name []byte, header, first pa
 			recent.floors[key] = moves
 		}
 		s.putHeader(partition.FloorName(first), partition.Header{Lane: s.Lane, Moves: header.Moves})
+		s.raisedFloors.Push(change{uint64(slot), s.nextPosition()})
 	}
 	s.tx.Delete(store.Headers, name)
 	s.commit(name, partition.Hash(name), &header)

@@ -144,6 +144,10 @@ type Sequencer struct {
 	closed   topology.Slot // the first slot that the tenure has closed, or topology.Slots
 	slots    topology.SlotRange
 
+	// These are for Footprint: the unapplied entries that raise floors, and the last to change the catalog or the slots.
+	raisedFloors  ring.Queue[change]
+	laneChangedAt lane.Position
+
 	next      map[uint64]uint64 // the sequence number that each channel sends next
 	parked    parking
 	drafts    map[uint64]*draft    // the current one of each partition, by its hash
@@ -157,7 +161,8 @@ type response struct {
 	call.ForwardResponse
 }
 
-// New starts a sequencer, once its tenure's opening entry has been applied.
+// New starts a sequencer. Until its tenure's opening entry has been applied, it may be given only this cell's
+// writes, and only those that lie outside its predecessor's Footprint.
 func New(cfg Config) *Sequencer {
 	return &Sequencer{
 		Config: cfg, pending: cfg.Store.NewPending(), ages: ages{since: cfg.Env.Now()}, room: newRoom(),
@@ -208,6 +213,13 @@ func (s *Sequencer) inSequence(from topology.Region, m *call.ForwardRequest, act
 func (s *Sequencer) Applied(position lane.Position) {
 	s.pending.Release(uint64(position))
 	now := s.Env.Now()
+	if position <= s.Tenure {
+		s.ages.since = now
+		return
+	}
+	for s.raisedFloors.Len() > 0 && s.raisedFloors.Front().position <= position {
+		s.raisedFloors.Pop()
+	}
 	s.room.applied(now)
 	s.ages.applied(position, now)
 	for r := s.responses.Front(); r != nil && r.Position <= position; r = s.responses.Front() {

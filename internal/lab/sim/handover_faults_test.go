@@ -26,6 +26,7 @@ func TestHandoversUnderFaults(t *testing.T) {
 					w.handOverAmidCalls(home, users)
 				}
 				w.expectSeen("going on from the last leader's proofs of freshness")
+				w.expectSeen("ordering writes before the opening is final")
 			})
 		})
 	}

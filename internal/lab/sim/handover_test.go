@@ -34,7 +34,7 @@ func TestAHandoverHoldsReadsUpForMilliseconds(t *testing.T) {
 	playOn(t, referenceLayout(), 10, func(w *world) {
 		w.run(4 * second)
 		old := w.leader(usEast)
-		var reads, homeWrites, partnersWrites []*request
+		var reads, homeWrites, othersWrites, partnersWrites []*request
 		for i := range 200 {
 			if i == 50 {
 				w.handOverIn(usEast)
@@ -42,11 +42,12 @@ func TestAHandoverHoldsReadsUpForMilliseconds(t *testing.T) {
 			for _, via := range []*process{w.gateway(usEast), old} {
 				reads = append(reads, w.read(via, w.homed(topology.Region(i%w.regions), "reader"), history.Session))
 				homeWrites = append(homeWrites, w.write(via, w.homed(usEast, via.node.Name)))
+				othersWrites = append(othersWrites, w.write(via, w.homed(usEast, fmt.Sprint(via.node.Name, "-", i%50))))
 			}
 			partnersWrites = append(partnersWrites, w.write(w.gateway(usWest), w.homed(usWest, "user")))
 			w.run(w.between(2*millisecond, 6*millisecond))
 		}
-		for _, requests := range [][]*request{reads, homeWrites, partnersWrites} {
+		for _, requests := range [][]*request{reads, homeWrites, othersWrites, partnersWrites} {
 			for _, r := range requests {
 				w.must(r)
 			}
@@ -55,6 +56,8 @@ func TestAHandoverHoldsReadsUpForMilliseconds(t *testing.T) {
 		w.expect(w.leader(usEast) != old, "the lead has not moved")
 		w.expect(longest(reads) < 10*millisecond, "a read was held up")
 		w.expect(longest(partnersWrites) < 80*millisecond, "another region's write was held up")
+		t.Logf("a user with no write under way waited %v", longest(othersWrites))
+		w.expect(longest(othersWrites) < 80*millisecond, "a write waited for the opening")
 		w.expect(longest(homeWrites) < 140*millisecond, "a write took over two round trips") // one opens the new tenure
 	})
 }
@@ -98,5 +101,6 @@ func TestAHandoverJustBeforeItsRegionIsCutOff(t *testing.T) {
 		w.until("a takeover", func() bool { return w.coverage[takeover] > 0 })
 		heal()
 		w.run(2 * second)
+		w.expectSeen("taking back the writes behind an opening that was replaced")
 	})
 }
