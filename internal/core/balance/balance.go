@@ -207,7 +207,8 @@ func (m Move) Shelters() bool {
 // Restores reports whether a lead may go back to its planned node. A holder that is saturated does not wait for
 // that to rest or to be fed, unless it has fared clearly worse.
 func (m Move) Restores() bool {
-	welcome := !m.To.Resting && m.fits() && m.Fed()
+	quiet := m.To.Stalled <= 1.25*m.From.Stalled+clearStalls // as one bad spell of the holder's is enough for Fed
+	welcome := !m.To.Resting && m.fits() && m.Fed() && quiet
 	burden := m.From.Saturated && !m.To.Saturated && m.From.Trouble+margin >= m.To.Trouble
-	return (m.To.Surplus <= 0 || m.To.Surplus < m.From.Surplus) && (welcome || burden)
+	return (m.To.Surplus <= 0 || m.To.Surplus+2 <= m.From.Surplus) && (welcome || burden)
 }

@@ -60,7 +60,7 @@ func (g *Group) roomier(own health.Fitness, successors []*peer, now time.Duratio
 		// A dead node's two neighbours give in the same instant. The first has only this one's next member to give to.
 		tie := 0
 		if move.Spreads() && p.complete {
-			tie = -1
+			tie = slices.Index(g.wanted(), best.id) - slices.Index(g.wanted(), p.id)
 		}
 		if cmp.Or(p.load.Surplus-best.load.Surplus, cmp.Compare(p.load.Usage, best.load.Usage), tie) < 0 {
 			best = p

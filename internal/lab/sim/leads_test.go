@@ -48,7 +48,7 @@ func (w *world) userIn(region topology.Region, shard topology.Shard) string {
 
 func TestADeadNodesLeadsSpreadOverItsRegion(t *testing.T) {
 	t.Parallel()
-	playOn(t, wideLayout(6, 24), 2, (*world).spreadADeadNodesLeads)
+	playOn(t, wideLayout(6, 24), 4, (*world).spreadADeadNodesLeads)
 }
 
 func (w *world) spreadADeadNodesLeads() {

@@ -1,9 +1,12 @@
-# A dead node's leads can bunch up on one neighbour
+# A dead node's leads bunched up on one neighbour
 
-**Open. Found by** the simulation, when [dated generations](../folders/old-folder-outranks-a-new-history.md) changed what its seeds draw.
+**Found by** the simulation, when [dated generations](../folders/old-folder-outranks-a-new-history.md) changed what its seeds draw.
 
-One node may win three of a dead node's four leads, or still have two of them after two seconds. `TestADeadNodesLeadsSpreadOverItsRegion` allows neither, and passes only by its seeds: v0.7.0 fails it in 3 of 20.
+In 6 of 13 seeds, one node still had two of a dead node's four leads after two seconds. `TestADeadNodesLeadsSpreadOverItsRegion` passed only by its seeds.
 
-One such seed was traced. Both heirs passed a lead to the same neighbour within 8 ms, each before it could hear of the other's. That neighbour passed none on, as both leads counted as borrowed: their planned nodes were up, and had fewer. A lead whose planned node is itself over its plan should perhaps not count so. That has not been tried.
+| Cause | Fix | Seeds that still fail |
+|---|---|---|
+| Both heirs passed a lead to the same neighbour, which passed none on. It counted both as about to go back, since their planned nodes had one lead fewer. But that move would only have swapped the two counts. | A lead goes back to a node that is over its plan only if that evens them out. | 2 of 13 |
+| Of two equal takers, an heir chose by readiness. So the second heir could take the first one's only outlet. | It takes the later one in the plan. | None of 20 |
 
-**Test.** `TestADeadNodesLeadsSpreadEvenlyInEverySeed`, which is expected to fail.
+**Test.** That one, now with four seeds.
