@@ -29,7 +29,7 @@ One more rule came from reading the code, and is not in the model. A cell that h
 
 ## What is not passed on
 
-**The lane's lease.** It would be safe, and gain nothing: strong reads wait for the new tenure's opening, which takes the same round trip, and every region's proofs outlast that.
+**The lane's lease,** until [writes needed it](#writes-at-once-a-second-time). It would be safe, and gain nothing: strong reads wait for the new tenure's opening, which takes the same round trip, and every region's proofs outlast that.
 
 **The tenure.** A new leader opens its own. The floor is the election: the successor's sync, a vote and a commit.
 
@@ -67,6 +67,37 @@ These rules have no model, and the usual seeds try them little, as their few use
 | The opening must have the same term, and not only the same position | 1 of 40 |
 | A plain entry in the opening's place takes the writes back; only writes go early | None. Tests in `forward` cover both. |
 | A session that has seen the opening waits; the old channel must be empty; a write with strays does not overtake; an overtaker's strays are weighed | None. These rest on reading. |
+
+## Writes at once, a second time
+
+A node's return showed writes at 175 ms at p99, and 48 machines make hundreds of handovers in ten minutes. The floor is one election and one commit, about 5 ms, on top of the trip.
+
+| Option | Verdict |
+|---|---|
+| The successor continues the tenure, with no opening | Other regions' writes would be quick too. But the channels' sequence numbers, the parked calls, the removals and the headers given up would all have to move with it. Not built. |
+| Early writes to the slots that are left alone, as before | At the full load a lane has about 0.3 writes under way for each slot, so a quarter of all writes would still wait. |
+| **Early writes to the partitions that are left alone** | The old leader already lists those, and sends the list. |
+
+The model `inheriting` fails without any one of these rules, and with all of them holds in 2.4 million states:
+
+1. The successor's log ends at the very last entry that its predecessor appended. So only an opening can take the place of its own, and the earlier rule for plain entries is gone.
+2. The predecessor had applied its own opening. Its list then covers all that is unapplied.
+3. A write waits until the last entry that changes its partition is applied.
+4. It needs the lane's lease, which is passed on like a proof. That is what the first attempt lacked.
+5. It is taken back unless the same opening is applied, by term as well as position.
+
+Three more come from reading the code. A write also waits for an entry that raises its slot's floor. Nothing is early if an unapplied entry changes the feeds or takes a step of a split. And a session that has seen the opening waits for it.
+
+The router no longer lets single calls overtake. It turns to the new leader at once, and keeps the old *leg* until that has ended each stream's calls. So a pipeline's writes for one user leave together, which they did not before, and four rules for overtakers went. A call that a former leader returns late is now sent again, where it was refused.
+
+| Longest wait in the simulation, ten seeds, ms | Before | After |
+|---|--:|--:|
+| A user with no write under way | 133 | 76 |
+| A user who writes every 4 ms | 133 | 130 |
+
+Both changes are needed for any gain, as each wait alone is a round trip. `TestHandoversUnderFaults` passed in 150 seeds. In one run of `shop-node-kill.json` at 240,000, on sixteen cores, no second in which leads could go back had a write p99 over 78 ms. It was 143 and 124 before.
+
+Writes from other regions still wait for the opening, as do strong reads and moves.
 
 ## A region that was ready late
 
