@@ -129,7 +129,7 @@ func (l *leg) Finished(r *forward.Request) {
 // land notes that a call is no longer outstanding.
 func (l *leg) land(s *slot) {
 	if l.outstanding--; l.streams != nil {
-		l.remains.landed(s.key)
+		l.landed(s.key)
 	}
 }
 
