@@ -83,6 +83,7 @@ to stderr, and the last line of stdout is the report as JSON. The exit status is
 	flags.StringVar(&f.read, "read", "", "`level` of all reads: session (every visit carries a token), bounded or strong")
 	flags.BoolVar(&f.anyNode, "any-node", false, "spread users over a region's nodes, ignoring CLUSTER SLOTS")
 	flags.StringArrayVar(&f.gateways, "gateway", nil, "send a region's load through `REGION=ADDR`; repeat for every region")
+	flags.BoolVar(&f.temporary.Gateways, "gateways", false, "give each region of the temporary cluster a gateway, and send its load through that")
 	flags.BoolVar(&f.noPipeline, "no-pipeline", false, "keep one request at a time on each connection")
 	flags.IntVar(&f.connections, "connections", 5000, "how many unpipelined connections; implies --no-pipeline")
 	flags.BoolVar(&o.Harsh, "harsh-clients", false, "go back to a node or region as soon as it starts, and open more connections than applications would")
@@ -97,11 +98,11 @@ to stderr, and the last line of stdout is the report as JSON. The exit status is
 	flags.BoolVar(&o.ExternalFaults, "external-faults", false, "someone else causes the workload's faults, on time")
 	flags.StringVar(&f.record, "record", "", "save the histograms in this `file`, for \"bench merge\"")
 	flags.StringVar(&o.ProfileDir, "profile", "", "save profiles of the measurement, all nodes' merged, in this `folder`")
-	for _, name := range []string{"nodes", "shards", "memory", "emulated-disks", "no-cluster-ports", "binary"} {
+	for _, name := range []string{"nodes", "shards", "memory", "emulated-disks", "no-cluster-ports", "binary", "gateways"} {
 		cmd.MarkFlagsMutuallyExclusive("cluster", name)
 	}
 	cmd.MarkFlagsMutuallyExclusive("run", "start")
-	cmd.MarkFlagsMutuallyExclusive("any-node", "gateway")
+	cmd.MarkFlagsMutuallyExclusive("any-node", "gateway", "gateways")
 	cmd.AddCommand(newBenchMergeCommand(), newBenchMachineCommand())
 	return cmd
 }
@@ -109,7 +110,7 @@ to stderr, and the last line of stdout is the report as JSON. The exit status is
 // apply turns the flags into options, and checks them before anything starts.
 func (f *benchFlags) apply(cmd *cobra.Command, o *bench.Options) (err error) {
 	given := cmd.Flags().Changed
-	for _, name := range []string{"gateway", "tls", "ca-file", "cert-file", "user", "password-file", "reuse", "part", "region", "external-faults"} {
+	for _, name := range []string{"gateway", "ca-file", "cert-file", "user", "password-file", "reuse", "part", "region", "external-faults"} {
 		if given(name) && f.cluster == "" {
 			return fmt.Errorf("--%s needs --cluster", name)
 		}
@@ -202,12 +203,20 @@ func (f *benchFlags) run(ctx context.Context, o bench.Options) (_ *results.Recor
 		}
 		defer func() { err = errors.Join(err, os.RemoveAll(dir)) }()
 		_, _ = fmt.Fprintln(o.Progress, "starting a temporary cluster in", dir)
-		f.temporary.Dir, f.temporary.Workload, f.temporary.Log = dir, o.Workload, o.Progress
+		f.temporary.Dir, f.temporary.Workload, f.temporary.Log, f.temporary.TLS = dir, o.Workload, o.Progress, f.useTLS
 		if cluster, err = dev.Start(ctx, f.temporary); err != nil {
 			return nil, err
 		}
 		defer func() { err = errors.Join(err, cluster.Stop()) }()
 		manifest = cluster.ManifestPath()
+		if o.Target.TLS, err = cluster.Manifest().ClientTLS(); err != nil {
+			return nil, err
+		}
+		for _, g := range cluster.Manifest().Gateways {
+			if f.temporary.Gateways {
+				gateways[g.Region] = []string{g.Addr}
+			}
+		}
 	}
 	if err := o.UseCluster(manifest, gateways); err != nil {
 		return nil, err

@@ -56,11 +56,16 @@ func (o *Options) UseCluster(path string, gateways map[string][]string) error {
 			return fmt.Errorf("the workload has no region %q for a gateway", region)
 		}
 	}
-	o.Target.Addrs = nil
+	o.Target.Addrs, o.profiled = nil, slices.Clone(manifest.Nodes)
 	for _, region := range c.regions {
 		addrs := gateways[region]
 		for _, addr := range addrs {
-			c.gateways = append(c.gateways, dev.ManifestNode{Addr: addr})
+			gateway := dev.ManifestNode{Addr: addr}
+			if i := slices.IndexFunc(manifest.Gateways, func(g dev.ManifestGateway) bool { return g.Addr == addr && g.PID != 0 }); i >= 0 {
+				gateway = manifest.Gateways[i].Process()
+				o.profiled = append(o.profiled, gateway)
+			}
+			c.gateways = append(c.gateways, gateway)
 		}
 		if len(gateways) == 0 {
 			for _, node := range manifest.NodesIn(region) {
@@ -76,7 +81,7 @@ func (o *Options) UseCluster(path string, gateways map[string][]string) error {
 		o.Target.Addrs = append(o.Target.Addrs, addrs)
 	}
 	o.Target.FollowSlots = o.Target.FollowSlots && len(gateways) == 0
-	o.Servers, o.profiled = c, manifest.Nodes
+	o.Servers = c
 	if dev.CanResume(filepath.Dir(path)) {
 		o.Injector = c
 	}
@@ -148,7 +153,7 @@ func (c *cluster) currentNodes() []dev.ManifestNode {
 }
 
 func (c *cluster) LocalProcesses() (pids []int) {
-	for _, node := range c.currentNodes() {
+	for _, node := range slices.Concat(c.currentNodes(), c.gateways) {
 		if isLocal(node) && node.State != dev.Stopped {
 			pids = append(pids, node.PID)
 		}

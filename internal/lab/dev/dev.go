@@ -43,6 +43,10 @@ type Options struct {
 	EmulatedDisks bool
 	// NoClusterPorts leaves those out, as the files of v0.6.0 do.
 	NoClusterPorts bool
+	// TLS has clients and peers use that, under an authority of the cluster's own.
+	TLS bool
+	// Gateways starts the one of each region. No fault reaches them.
+	Gateways bool
 	// HistoryBucket is every node's history_bucket.
 	HistoryBucket string
 	// Workload gives the regions and the network between them.
@@ -65,6 +69,7 @@ type Cluster struct {
 	links    *netem.Links
 	control  net.Listener
 	handlers sync.WaitGroup
+	gateways []func() // each ends one
 
 	faultMu  sync.Mutex // serialises faults and Stop
 	stopping bool
@@ -155,6 +160,11 @@ func (c *Cluster) start(ctx context.Context, o Options) (err error) {
 	if err := c.awaitReady(ctx, o.Emptied); err != nil {
 		return err
 	}
+	if o.Gateways {
+		if err := c.startGateways(ctx); err != nil {
+			return err
+		}
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.published = true
@@ -172,7 +182,7 @@ func (c *Cluster) Manifest() *Manifest {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	m := *c.manifest
-	m.Nodes = slices.Clone(m.Nodes)
+	m.Nodes, m.Gateways = slices.Clone(m.Nodes), slices.Clone(m.Gateways)
 	return &m
 }
 
@@ -191,6 +201,9 @@ func (c *Cluster) Stop() error {
 		errs = append(errs, c.control.Close(), removeIfPresent(filepath.Join(c.dir, socketName)))
 	}
 
+	for _, end := range c.gateways {
+		end()
+	}
 	nodes := c.allNodes()
 	c.endStalls(nodes)
 	c.signal(nodes, syscall.SIGTERM)

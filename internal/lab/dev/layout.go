@@ -58,7 +58,12 @@ func layOut(o Options) (*Manifest, error) {
 		m.Nodes[i].settleIn(o.Dir)
 	}
 	for i, g := range m.Gateways {
-		m.Gateways[i].Config = filepath.Join(o.Dir, "gateway-"+g.Region+".toml")
+		m.Gateways[i].Config, m.Gateways[i].PID = filepath.Join(o.Dir, g.Process().Name+".toml"), 0
+	}
+	if o.TLS || m.CAFile != "" {
+		if m.CAFile, err = config.EnsureAuthority(o.Dir, m.ID); err != nil {
+			return nil, err
+		}
 	}
 	return m, nil
 }
@@ -134,15 +139,21 @@ func (m *Manifest) writeConfiguration(dir string) error {
 		Memory:       strconv.FormatInt(cmp.Or(m.MemoryBytes, share), 10),
 	}
 	errs := []error{config.WriteCluster(common.ClusterFile, cluster), config.EnsureTokenKey(common.TokenKeyFile)}
+	write := func(file config.File, p ManifestNode) {
+		if m.CAFile != "" {
+			errs = append(errs, file.Secure(dir, p.Name))
+		}
+		errs = append(errs, os.MkdirAll(filepath.Dir(p.Config), 0o755), file.Write(p.Config))
+	}
 	for _, n := range m.Nodes {
 		file := common
 		file.Node, file.Dir, file.HTTPListen, file.HistoryBucket = n.Name, n.Dir, n.HTTP, m.HistoryBucket
-		errs = append(errs, os.MkdirAll(filepath.Dir(n.Config), 0o755), file.Write(n.Config))
+		write(file, n)
 	}
 	for _, g := range m.Gateways {
 		file := common
-		file.Gateway = &config.Gateway{Name: "gateway-" + g.Region, Region: g.Region, Address: g.Addr}
-		errs = append(errs, file.Write(g.Config))
+		file.Gateway, file.HTTPListen = &config.Gateway{Name: g.Process().Name, Region: g.Region, Address: g.Addr}, g.HTTP
+		write(file, g.Process())
 	}
 	return cmp.Or(errs...)
 }

@@ -1,6 +1,7 @@
 package dev
 
 import (
+	"crypto/tls"
 	"encoding/json"
 	"fmt"
 	"os"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/lab/workload"
+	"github.com/homestead-db/homestead/internal/node/config"
 	"github.com/homestead-db/homestead/internal/sys/atomicfile"
 )
 
@@ -40,6 +42,7 @@ type Manifest struct {
 	MemoryBytes    int64             `json:"memory_bytes,omitempty"` // of each node, unless it is the default
 	NoClusterPorts bool              `json:"no_cluster_ports,omitempty"`
 	HistoryBucket  string            `json:"history_bucket,omitempty"`
+	CAFile         string            `json:"ca_file,omitempty"` // if it uses TLS
 	Nodes          []ManifestNode    `json:"nodes"`
 	Gateways       []ManifestGateway `json:"gateways"`
 }
@@ -64,11 +67,18 @@ type ManifestNode struct {
 	Added bool `json:"added,omitempty"`
 }
 
-// ManifestGateway describes a gateway that is configured, but not started.
+// ManifestGateway describes a gateway, which is started only if the options ask for that.
 type ManifestGateway struct {
 	Region string `json:"region"`
 	Addr   string `json:"addr"`
+	HTTP   string `json:"http,omitempty"`
 	Config string `json:"config"`
+	PID    int    `json:"pid,omitempty"`
+}
+
+// Process describes it as if it were a node.
+func (g ManifestGateway) Process() ManifestNode {
+	return ManifestNode{Name: "gateway-" + g.Region, Region: g.Region, Addr: g.Addr, HTTP: g.HTTP, Config: g.Config, PID: g.PID}
 }
 
 // State is what a node's process is doing.
@@ -107,6 +117,15 @@ func (m *Manifest) write(path string, replace func(string, []byte, os.FileMode) 
 
 func (m *Manifest) publish(dir string) error {
 	return m.write(filepath.Join(dir, ManifestName), atomicfile.Write)
+}
+
+// ClientTLS returns the settings with which to reach the cluster, or nil for plain TCP.
+func (m *Manifest) ClientTLS() (*tls.Config, error) {
+	if m.CAFile == "" {
+		return nil, nil
+	}
+	authorities, err := config.ReadAuthorities(m.CAFile)
+	return &tls.Config{RootCAs: authorities}, err
 }
 
 // NodesIn lists a region's nodes.

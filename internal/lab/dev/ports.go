@@ -38,7 +38,7 @@ func (r *reservation) assign(m *Manifest, basePort int) error {
 		n.Addr = address.String()
 	}
 	for i := range m.Gateways {
-		flexible = append(flexible, &m.Gateways[i].Addr)
+		flexible = append(flexible, &m.Gateways[i].Addr, &m.Gateways[i].HTTP)
 	}
 
 	var unplaced []*string

@@ -106,7 +106,17 @@ func (c *Cluster) supervise(i int, n ManifestNode, started chan<- error) {
 }
 
 func (c *Cluster) spawn(n ManifestNode) (*os.Process, error) {
-	if err := errors.Join(os.MkdirAll(n.Dir, 0o755), os.MkdirAll(filepath.Dir(n.Log), 0o755)); err != nil {
+	if err := os.MkdirAll(n.Dir, 0o755); err != nil {
+		return nil, err
+	}
+	m := c.Manifest()
+	disk := SlowDisk{Emulated: m.EmulatedDisks, Sync: config.Milliseconds(m.SyncMillis), Stall: config.Milliseconds(m.StallMillis)}
+	return c.execute(n, len(m.Nodes), append([]string{"node"}, disk.flags()...)...)
+}
+
+// execute starts a node's or a gateway's process, as one of so many that share the machine.
+func (c *Cluster) execute(n ManifestNode, sharers int, words ...string) (*os.Process, error) {
+	if err := os.MkdirAll(filepath.Dir(n.Log), 0o755); err != nil {
 		return nil, err
 	}
 	log, err := os.OpenFile(n.Log, os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o644)
@@ -114,13 +124,11 @@ func (c *Cluster) spawn(n ManifestNode) (*os.Process, error) {
 		return nil, err
 	}
 	defer func() { _ = log.Close() }()
-	m := c.Manifest()
-	disk := SlowDisk{Emulated: m.EmulatedDisks, Sync: config.Milliseconds(m.SyncMillis), Stall: config.Milliseconds(m.StallMillis)}
-	command := exec.Command(c.binary, append([]string{"node", "--config", n.Config}, disk.flags()...)...)
+	command := exec.Command(c.binary, append(words, "--config", n.Config)...)
 	command.Stdout, command.Stderr = log, log
 	// Nodes that each took the whole machine for theirs would burn it in idle
 	// threads, and hold each other up with their garbage collectors.
-	threads := max(minThreads, runtime.NumCPU()/len(m.Nodes))
+	threads := max(minThreads, runtime.NumCPU()/sharers)
 	command.Env = append([]string{"GOMAXPROCS=" + strconv.Itoa(threads)}, os.Environ()...)
 	command.Env = append(command.Env, "XDG_CACHE_HOME="+filepath.Dir(n.Config)) // so that a node leaves nothing outside the cluster's folder
 	command.ExtraFiles = []*os.File{c.lock}

@@ -43,7 +43,7 @@ func (c *Cluster) awaitReady(ctx context.Context, emptied string) error {
 				break
 			}
 			if strings.Contains(why.Error(), "`homestead found`") {
-				why = errors.Join(why, n.order(ctx, "FOUND"))
+				why = errors.Join(why, c.order(ctx, n, "FOUND"))
 			}
 			if !c.awaitsFolders(ctx, why) {
 				lastOtherwise = time.Now()
@@ -82,7 +82,7 @@ func (c *Cluster) confirmMove(ctx context.Context, only string) {
 	for _, region := range manifest.Regions {
 		nodes := slices.DeleteFunc(slices.Clone(manifest.Nodes), func(n ManifestNode) bool { return n.Region != region })
 		if len(nodes) > 0 && (only == "" || region == only) && asksOnlyForFolders(region, CheckReady(ctx, nodes...)) {
-			_ = nodes[0].order(ctx, "LOST", "region:"+region) // which fails if the wait has just ended
+			_ = c.order(ctx, nodes[0], "LOST", "region:"+region) // which fails if the wait has just ended
 		}
 	}
 }
@@ -94,9 +94,13 @@ func asksOnlyForFolders(region string, why error) bool {
 }
 
 // order gives one, which the node goes on with if it takes longer than an answer may.
-func (n ManifestNode) order(ctx context.Context, words ...any) error {
+func (c *Cluster) order(ctx context.Context, n ManifestNode, words ...any) error {
+	secure, err := c.Manifest().ClientTLS()
+	if err != nil {
+		return err
+	}
 	client := redis.NewClient(&redis.Options{
-		Addr: n.Addr, MaxRetries: -1, DialerRetries: 1, ReadTimeout: askTimeout, ContextTimeoutEnabled: true, DisableIdentity: true,
+		Addr: n.Addr, TLSConfig: secure, MaxRetries: -1, DialerRetries: 1, ReadTimeout: askTimeout, ContextTimeoutEnabled: true, DisableIdentity: true,
 	})
 	return errors.Join(client.Do(ctx, append([]any{"HS.ADMIN"}, words...)...).Err(), client.Close())
 }

@@ -146,6 +146,30 @@ func createSecrets(base folder, clusterID string) error {
 	return issue(base, authorityFiles, authorityCertificate(clusterID), nil)
 }
 
+// EnsureAuthority creates a cluster's authority in a folder, unless that has one, and returns its certificate's path.
+func EnsureAuthority(dir, clusterID string) (caFile string, err error) {
+	base := folder(dir)
+	if _, err = authorityFiles.load(base); errors.Is(err, os.ErrNotExist) {
+		err = issue(base, authorityFiles, authorityCertificate(clusterID), nil)
+	}
+	return base.resolve(authorityFiles.CertFile), err
+}
+
+// Secure has a member on loopback use TLS with clients and peers. Its certificate is put beside the authority that issues it.
+func (f *File) Secure(dir, member string) error {
+	base := folder(dir)
+	own := keyPair{base.resolve(member + "-" + memberFiles.CertFile), base.resolve(member + "-" + memberFiles.KeyFile)}
+	f.ClientTLS, f.PeerTLS = &clientTLS{keyPair: own}, &mutualTLS{own, base.resolve(authorityFiles.CertFile)}
+	if _, err := own.load(base); !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	authority, err := authorityFiles.load(base)
+	if err != nil {
+		return err
+	}
+	return issue(base, own, memberCertificate(member, "localhost", 0), &authority.Certificates[0])
+}
+
 // sharedFiles returns those of its files that are the same for every process.
 func (p plannedProcess) sharedFiles() []string {
 	shared := []string{clusterFileName, tokenKeyFileName}
