@@ -20,3 +20,6 @@ func (s *Skipped) Add(from, to, begun, serial uint64) {
 
 // Has reports whether the request that starts at an offset was skipped.
 func (s *Skipped) Has(offset uint64) bool { return s.from <= offset && offset < s.to }
+
+// Reaches reports whether any request from an offset on was.
+func (s *Skipped) Reaches(offset uint64) bool { return offset < s.to }

@@ -122,6 +122,9 @@ func (c *Conn) CaughtUp(unread func() int) {
 	}
 }
 
+// Skips reports whether a drain has passed over any input that has yet to run.
+func (c *Conn) Skips() bool { return c.skipped.Reaches(c.ranBytes) }
+
 // Finish notes that it runs no more input.
 func (c *Conn) Finish() { c.finished = true }
 

@@ -26,14 +26,13 @@ type batch struct {
 	long     bool // so it may have up to proxy.MaxReads
 	requests []request
 	words    [][]byte
-	lookups  call.Lookups
 	passed   passedReads
 	void     call.SlotSet
-	cleared  bool // the connection may answer plain reads, and has done nothing else since that was checked
-	runner   command.Runner
+	cleared  bool           // the connection may answer plain reads, and has done nothing else since that was checked
 	sessions []*openSession // with spare ones beyond its length
 	// behind is the input that was read with the request in hand, and follows it.
 	behind []byte
+	input  []byte // if it keeps a copy
 }
 
 type request struct {
@@ -78,7 +77,7 @@ func (c *conn) runBatch(buf []byte) (size int) {
 		}
 		size += r.size
 		b.behind = buf[size:]
-		if c.count(r.size); (r.spec == nil || !c.readPlain(r)) && (r.parts == 0 || !c.readParts(b.requests[i+1:next])) {
+		if c.count(r.size); !c.readWithoutCall(b.requests[i:]) {
 			b.cleared = false
 			c.run(r.args)
 		} else if w.untimed++; len(w.out) >= flushBytes || next == len(b.requests) {
@@ -89,23 +88,32 @@ func (c *conn) runBatch(buf []byte) (size int) {
 	return size
 }
 
-// parseBatch takes more requests if some have to wait for other nodes.
-func (c *conn) parseBatch(buf []byte) {
+// readWithoutCall answers the first of some requests, and reports whether it could.
+func (c *conn) readWithoutCall(requests []request) bool {
+	if r := &requests[0]; r.parts == 0 {
+		return r.spec != nil && c.readPlain(r)
+	}
+	return c.readParts(requests[1:][:requests[0].parts])
+}
+
+// parseBatch takes more requests if some have to wait for other nodes. It returns their size.
+func (c *conn) parseBatch(buf []byte) (parsed int) {
 	b, limits := c.work.batch, c.parser.Limits
 	limits.Words, b.passed.layout = min(limits.Words, proxy.MaxWords), c.layoutForReads()
 	for b.void.Clear(); len(b.requests) < call.MaxLookups || b.long && len(b.passed.batches) > 0 && len(b.requests) <= proxy.MaxReads-proxy.MaxWords; {
 		first := len(b.words)
-		words, size := resp.AppendWords(b.words, buf, limits)
+		words, size := resp.AppendWords(b.words, buf[parsed:], limits)
 		if size == 0 {
 			clear(words[first:])
-			return
+			break
 		}
 		b.requests = append(b.requests, request{args: words[first:len(words):len(words)], size: size})
-		b.words, buf = words, buf[size:]
+		b.words, parsed = words, parsed+size
 		if settings := c.expect(&b.requests[len(b.requests)-1]); settings {
-			return
+			break
 		}
 	}
+	return parsed
 }
 
 // expect finds a read's first key. A write's is looked up by its shard, as that runs it. It reports whether the
@@ -165,15 +173,18 @@ func reuse[T any](list *[]*T) *T {
 }
 
 func (c *conn) lookUp(requests []request) {
-	l := &c.work.batch.lookups
+	l := &c.work.lookups
 	l.Reset()
-	for i := range requests {
+	if c.work.addLookups(requests); len(l.Keys) > 1 || len(l.Keys) == 1 && l.Keys[0].Plain {
+		c.server.options.Backend.LookUp(l)
+	}
+}
+
+func (w *workspace) addLookups(requests []request) {
+	for i, l := 0, &w.lookups; i < len(requests); i++ {
 		if r := &requests[i]; r.key.Key != nil && r.asked == nil {
 			r.index, l.Keys = len(l.Keys), append(l.Keys, r.key)
 		}
-	}
-	if len(l.Keys) > 1 || len(l.Keys) == 1 && l.Keys[0].Plain {
-		c.server.options.Backend.LookUp(l)
 	}
 }
 
@@ -214,16 +225,16 @@ func (c *conn) sample(key *call.Lookup) {
 }
 
 func (c *conn) appendPlain(out []byte, r *request) (_ []byte, answered bool) {
-	b, cursors := c.work.batch, r.key.Cursors
+	w, cursors := c.work, r.key.Cursors
 	var reply []byte
 	var branch lane.Branch
 	if r.asked != nil {
 		read := &r.asked.All[r.index]
 		reply, cursors, branch = read.Reply, &read.Cursors, read.Branch
 	} else {
-		branch = b.lookups.Keys[r.index].Branch
+		branch = w.lookups.Keys[r.index].Branch
 	}
-	if answered = len(reply) > 0; !answered && (r.asked != nil || !b.lookups.Keys[r.index].Ready) || !c.staysOn(r.key.Slot, branch) {
+	if answered = len(reply) > 0; !answered && (r.asked != nil || !w.lookups.Keys[r.index].Ready) || !c.staysOn(r.key.Slot, branch) {
 		return out, false
 	}
 	if r.session != nil {
@@ -231,8 +242,8 @@ func (c *conn) appendPlain(out []byte, r *request) (_ []byte, answered bool) {
 	}
 	start := len(out)
 	if out = append(out, reply...); !answered {
-		b.lookups.Env.Seed++
-		out, answered = b.runner.RunPlain(r.spec, r.command, b.lookups.Keys[r.index].Stored, &b.lookups.Env, c.resp3, out)
+		w.lookups.Env.Seed++
+		out, answered = w.runner.RunPlain(r.spec, r.command, w.lookups.Keys[r.index].Stored, &w.lookups.Env, c.resp3, out)
 	}
 	return out, answered && (r.session == nil || out[start] != byte(resp.Error)) // HS.DO gives that by itself
 }
@@ -240,7 +251,6 @@ func (c *conn) appendPlain(out []byte, r *request) (_ []byte, answered bool) {
 func (b *batch) reset() {
 	clear(b.requests)
 	clear(b.words)
-	b.lookups.Reset()
 	b.passed.reset()
 	b.requests, b.words, b.sessions, b.behind, b.cleared = b.requests[:0], b.words[:0], b.sessions[:0], nil, false
 }

@@ -36,6 +36,9 @@ type workspace struct {
 
 	batch    *batch // its own, unless it has borrowed a long one
 	ownBatch batch
+	lookups  call.Lookups
+	runner   command.Runner
+	members  []member
 
 	// The request in hand.
 	spec     *command.Spec
@@ -119,6 +122,7 @@ func (c *conn) runInput(buf []byte) {
 		}
 	}
 	c.requests.Add(c.work.ran)
+	c.notePipeline(c.work.ran)
 	c.server.commands.Add(c.work.ran)
 	c.server.activity.Take(&c.work.tally, c.id)
 	c.work.ran = 0

@@ -67,7 +67,7 @@ func (c *conn) asClient() closing.Client {
 }
 
 func (c *conn) sight(now time.Duration) closing.Sight {
-	running, hasCalls, midRequest := c.work != nil, c.output.Places() > 0, c.midRequest.Load()
+	running, hasCalls, midRequest := c.running(), c.output.Places() > 0, c.midRequest.Load()
 	return closing.Sight{
 		Client: c.asClient(), Leaves: c.routing != nil && c.routing.LeavesByRedirect(), Running: running, HasCalls: hasCalls,
 		InBatch: midRequest || c.input.SeatedInBulk(now), Delivered: c.socket.Delivered(), InputAt: c.input.NewestAt,

@@ -5,10 +5,13 @@ package server
 
 // announce is the socket's handler.
 func (c *conn) announce() {
-	if c.patient.Load() {
+	switch {
+	case c.patient.Load():
 		c.task.WakeLate()
-	} else {
+	case c.pipelined.Load() > 0:
 		c.task.Wake()
+	default:
+		c.task.Offer()
 	}
 }
 

@@ -41,7 +41,7 @@ func (r *rig) awaitIdle() {
 		return !slices.ContainsFunc(r.connections(), func(c *conn) bool {
 			c.mu.Lock()
 			defer c.mu.Unlock()
-			return c.work != nil || c.lateness.behind || c.lateness.resumedAt != r.resumedAt(poll.Now())
+			return c.running() || c.lateness.behind || c.lateness.resumedAt != r.resumedAt(poll.Now())
 		})
 	})
 }

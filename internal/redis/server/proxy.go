@@ -38,6 +38,7 @@ func (c *conn) borrowLongBatch(input []byte) {
 // endBatch forgets the workspace's batch, and gives it back if it was borrowed.
 func (c *conn) endBatch() {
 	w := c.work
+	w.lookups.Reset()
 	if w.batch.reset(); w.batch.long {
 		longBatches.Put(w.batch)
 		w.batch = &w.ownBatch
@@ -51,11 +52,12 @@ type passedReads struct {
 	batches []*proxy.Batch   // one for each node
 	awaited atomic.Int32
 	task    *fiber.Task
+	offers  bool // so their end need not wake the task itself
 }
 
 // layoutForReads returns nil unless the connection's next reads may be passed on without calls.
 func (c *conn) layoutForReads() *topology.Layout {
-	if c.routing != nil || c.tx != nil || c.leaveLobby != nil || c.server.budget.Exhausted() || c.expired() != nil {
+	if c.routing != nil || c.tx != nil || c.declined || c.leaveLobby != nil || c.server.budget.Exhausted() || c.expired() != nil {
 		return nil
 	}
 	return c.server.options.Backend.Layout()
@@ -95,13 +97,7 @@ func (c *conn) passOn() {
 	if len(p.batches) == 0 {
 		return
 	}
-	p.task = c.task
-	p.awaited.Store(int32(len(p.batches)))
-	for _, b := range p.batches {
-		b.Stream, b.RESP3 = c.stream(), c.resp3
-		c.server.options.Backend.PassOn(b)
-	}
-	for p.awaited.Load() > 0 {
+	for c.startPassing(); p.awaited.Load() > 0; {
 		if c.flush(); p.awaited.Load() > 0 { // a flush may use up the wake-up
 			c.sleep()
 		}
@@ -112,8 +108,22 @@ func (c *conn) passOn() {
 	c.server.activity.ReadWait.Observe(c.now - began)
 }
 
+func (c *conn) startPassing() {
+	p := &c.work.batch.passed
+	p.task = c.task
+	p.awaited.Store(int32(len(p.batches)))
+	for _, b := range p.batches {
+		b.Stream, b.RESP3 = c.stream(), c.resp3
+		c.server.options.Backend.PassOn(b)
+	}
+}
+
 func (p *passedReads) done() {
-	if task := p.task; p.awaited.Add(-1) == 0 {
+	switch task, offers := p.task, p.offers; {
+	case p.awaited.Add(-1) > 0:
+	case offers:
+		task.OfferFirst()
+	default:
 		task.Resume()
 	}
 }

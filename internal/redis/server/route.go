@@ -60,7 +60,7 @@ func (c *conn) visit(f func(route.Sight)) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	f(route.Sight{
-		Closed: c.closed, Deaf: c.deaf.Load(), Running: c.work != nil, MayReadAhead: c.mayReadAhead(),
+		Closed: c.closed, Deaf: c.deaf.Load(), Running: c.running(), MayReadAhead: c.mayReadAhead(),
 		Unread: c.socket.Unread(), Limits: c.parser.Limits,
 		Calls: func(yield func(topology.Slot, *bool) bool) {
 			for p := c.output.First(); p != nil && yield(topology.Slot(p.slot), &p.overtaken); {

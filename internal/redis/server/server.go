@@ -213,6 +213,7 @@ func newServer(o Options, l limits) (*Server, error) {
 	s.blocked.Patience = l.blindTime
 	s.openRoutes()
 	s.scheduler, s.firstQueue = fiber.NewScheduler(o.Loop)
+	s.scheduler.Together = s.serveTogether
 	s.windows = newWindows(o.Cluster, s.budget, o.ProcessorsFull)
 	if o.TLS != nil {
 		s.handshakes = handshake.NewTurns(o.TLS)

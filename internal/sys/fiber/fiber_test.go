@@ -57,6 +57,12 @@ func TestNoWakeIsLostAsTasksChangeLoops(t *testing.T) {
 
 func expectEveryWake(s *Scheduler) {
 	var wakers sync.WaitGroup
+	s.Together = func(tasks []*Task) int {
+		for _, t := range tasks {
+			t.Owner.(func())()
+		}
+		return 0
+	}
 	for range 16 {
 		var posted atomic.Int64
 		var last int64
@@ -77,16 +83,53 @@ func expectEveryWake(s *Scheduler) {
 			}
 			seen <- struct{}{}
 		})
+		task.Owner = func() {
+			if posted.Load() == last || posted.Load()%4 != 0 {
+				task.Resume()
+			} else {
+				last = posted.Load()
+				seen <- struct{}{}
+			}
+		}
 		task.Start()
 		wakers.Go(func() {
 			for i := range 2000 {
-				posted.Add(1)
-				task.wake(i%3 > 0)
+				if posted.Add(1); i%7 < 3 {
+					task.offer(i%3 > 0)
+				} else {
+					task.wake(i%3 > 0)
+				}
 				<-seen
 			}
 		})
 	}
 	wakers.Wait()
+}
+
+func TestOnlyTasksThatAreNotWokenShareATurn(t *testing.T) {
+	s := start(t)
+	turns := make(chan int, 8)
+	s.Together = func(tasks []*Task) int {
+		turns <- len(tasks)
+		return 0
+	}
+	var tasks []*Task
+	for range mostTogether + 5 {
+		tasks = append(tasks, s.NewTask(func() { turns <- 0 }))
+		tasks[len(tasks)-1].Start()
+		<-turns
+	}
+	s.queues[0].loop.Post(func() {
+		for _, task := range tasks {
+			task.Offer()
+		}
+		tasks[mostTogether+2].Wake()
+	})
+	for i, want := range []int{mostTogether, 2, 0, 2} {
+		if got := <-turns; got != want {
+			t.Fatalf("turn %d was shared by %d tasks, want %d", i, got, want)
+		}
+	}
 }
 
 func TestAWakeThatEndsAWaitIsNotSpentOnIt(t *testing.T) {

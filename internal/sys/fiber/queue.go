@@ -37,6 +37,7 @@ type Queue struct {
 	// owed is how far the tasks that give way are short of their part. It is the loop's too.
 	owed      time.Duration
 	spareLate []*Task
+	sharers   []*Task // of the next turn
 
 	mu               sync.Mutex
 	prior, givingWay line
@@ -76,9 +77,12 @@ func (q *Queue) work() {
 		q.behindSince = now
 	}
 	ends := now + min(max(passTime, (now-q.behindSince)/2), longestPass)
-	for waits := 0; t != nil; t = q.take(now < ends && waits < waitsPerPass) {
+	for waits, sharedWaits := 0, 0; t != nil; t = q.take(now < ends && waits < waitsPerPass && sharedWaits < sharedWaitsPerPass) {
 		var beganToWait bool
-		if now, beganToWait = q.run(t, now); beganToWait {
+		if waiting := 0; len(q.sharers) > 0 {
+			now, waiting = q.runTogether(now)
+			sharedWaits += waiting
+		} else if now, beganToWait = q.run(t, now); beganToWait {
 			waits++
 		}
 	}
@@ -95,17 +99,21 @@ func (q *Queue) run(t *Task, began time.Duration) (ended time.Duration, beganToW
 		q.keep(done)
 	}
 	ended = poll.Now()
-	t.group.spent.Add(int64(ended - began))
-	if t.givesWay {
-		q.owed = max(q.owed-precedence*(ended-began), -longestPass)
-	} else {
-		q.owed = min(q.owed+ended-began, longestPass)
-	}
-	t.settle()
+	q.charge(t, ended-began)
+	t.settle(false)
 	return ended, done == nil && !midway
 }
 
-// take returns the next task, or nil to end the pass.
+func (q *Queue) charge(t *Task, took time.Duration) {
+	t.group.spent.Add(int64(took))
+	if t.givesWay {
+		q.owed = max(q.owed-precedence*took, -longestPass)
+	} else {
+		q.owed = min(q.owed+took, longestPass)
+	}
+}
+
+// take returns the next task, or nil to end the pass. If that shares its turn, it is the first of the sharers.
 func (q *Queue) take(inTime bool) *Task {
 	q.mu.Lock()
 	defer q.mu.Unlock()
@@ -118,7 +126,14 @@ func (q *Queue) take(inTime bool) *Task {
 	if q.givingWay.waiting() == 0 || q.prior.waiting() == 0 { // so nothing is owed for time that nobody else wanted
 		q.owed = min(q.owed, -passTime)
 	}
-	t := q.next().Pop()
+	tasks := q.next()
+	for next := tasks.Front(); next != nil && len(q.sharers) < mostTogether && (*next).share(); next = tasks.Front() {
+		q.sharers = append(q.sharers, tasks.Pop())
+	}
+	if len(q.sharers) > 0 {
+		return q.sharers[0]
+	}
+	t := tasks.Pop()
 	q.loadAhead()
 	q.lend(t)
 	return t

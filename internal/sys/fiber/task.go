@@ -13,14 +13,16 @@ import (
 // time. It must not block, but it can suspend itself, and then goes on from there instead.
 // Such a call is followed at once by another, for the wake-ups that were about something else.
 //
-// Any goroutine may call Wake and Resume. The other methods, apart from Start, are for the function.
+// Any goroutine may wake it. The other methods, apart from Start, are for the function.
 type Task struct {
+	// Owner is for the scheduler's Together.
+	Owner any
+
 	scheduler *Scheduler
 	group     *group
 	run       func()
 	state     atomic.Uint32
 	late      atomic.Bool
-	memory    [maxSpans + 1]prefetch.Span // with that of run
 
 	coroutine *coroutine // while the function has not returned
 	onLoop    bool
@@ -28,15 +30,18 @@ type Task struct {
 	wentFirst bool // when it last joined a queue
 	givesWay  bool
 	turnEnds  time.Duration
+
+	memory [maxSpans + 1]prefetch.Span // with that of run
 }
 
 const maxSpans = 2
 
 // The states of a task.
 const (
-	due    uint32 = iota // it has a turn coming that has yet to begin
-	busy                 // it is having one
-	asleep               // neither
+	due     uint32 = iota // it has a turn coming that has yet to begin
+	offered               // the same, but it may be shared
+	busy                  // it is having one
+	asleep                // none of those
 )
 
 // NewTask returns a task, which ignores Wake until it is started. The given memory, in up to maxSpans pieces, is
@@ -46,6 +51,9 @@ func (s *Scheduler) NewTask(run func(), memory ...prefetch.Span) *Task {
 	t.memory[copy(t.memory[:maxSpans], memory)] = prefetch.SpanOfClosure(run)
 	return t
 }
+
+// Memory is what waking the task reads.
+func (t *Task) Memory() prefetch.Span { return prefetch.SpanUpTo(t, &t.memory) }
 
 // Loop returns the one that is to give the task its next turn. Any goroutine may call it.
 func (t *Task) Loop() *poll.Loop { return t.group.queue.Load().loop }
@@ -111,14 +119,14 @@ func (t *Task) resume(onLoop bool, ends time.Duration) (done *coroutine) {
 }
 
 // settle follows a turn, and queues the task again if it was woken meanwhile.
-func (t *Task) settle() {
+func (t *Task) settle(first bool) {
 	switch heavy := t.heavy; {
 	case t.state.CompareAndSwap(busy, asleep):
 	case heavy:
 		t.heavy = false
 		t.scheduler.addHeavy(t)
 	default:
-		t.group.queue.Load().add(t, false)
+		t.group.queue.Load().add(t, first)
 	}
 }
 
