@@ -2,7 +2,7 @@
 //
 // The directory's plan gives each node an equal number of leads. That is not enough when a node is
 // down, as its leads fall to its neighbours, or when some shards are much busier than others. So
-// members tell their leader how loaded their nodes are, and the leader applies six rules:
+// members tell their leader how loaded their nodes are, and the leader applies seven rules:
 //
 //   - Spreads passes a lead from a node with at least two more than planned to one with at least two fewer extra.
 //   - Relieves passes one from a node that is short of processors to one that has room for it.
@@ -10,6 +10,7 @@
 //   - Quiets passes one that is in use from a machine that stalls to one that does so far less, and has room.
 //   - Shelters lets one leave a node that keeps being stopped, for one that has room.
 //   - Restores gives one back to its planned node, once that has room for it or its holder has none.
+//   - Evens gives one back to a planned node that leads next to nothing, if neither has room.
 //
 // No promise depends on any of it.
 package balance
@@ -202,6 +203,14 @@ func (m Move) Quiets() bool {
 // Shelters reports whether the taker can have a lead of a node that keeps being stopped. Those all leave at once.
 func (m Move) Shelters() bool {
 	return !m.From.Passing && !m.To.swamped() && !m.To.Saturated && m.To.Taken+m.coming() <= crowded
+}
+
+// Evens reports whether a lead may go back to its planned node although that is saturated, as is the holder. Leads are
+// not what saturates a node that has hardly any, so it would otherwise get none for as long as its region is flooded.
+func (m Move) Evens() bool {
+	bare := -m.To.Surplus >= max(m.Planned-1, 1) && !m.To.Resting && !m.To.Changing
+	alike := m.From.Saturated && m.To.Saturated && m.To.Usage <= m.From.Usage && m.To.Trouble <= m.From.Trouble+margin && m.Fed()
+	return m.From.Surplus > 0 && !m.From.Changing && bare && alike
 }
 
 // Restores reports whether a lead may go back to its planned node. A holder that is saturated does not wait for

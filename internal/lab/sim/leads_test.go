@@ -203,6 +203,40 @@ func TestNodesThatSwampOneMachinePassNoLeadRound(t *testing.T) {
 	})
 }
 
+// One has restarted, and its own clients keep it as short of processors as the others.
+func TestANodeOfAFloodedRegionGetsItsLeadsBackOnce(t *testing.T) {
+	t.Parallel()
+	playOn(t, wideLayout(3, 6), 2, func(w *world) {
+		w.run(10 * second)
+		returning := w.nodesIn(usEast)[0]
+		flood := func(span time.Duration, itsWithheld float64) {
+			for range span / (5 * millisecond) {
+				for _, p := range w.nodesIn(usEast) {
+					if p.life == nil {
+						continue
+					}
+					if p.life.supply = (health.Supply{Withheld: 0.3, Taken: 1, Strained: true}); p == returning {
+						p.life.supply.Withheld = itsWithheld
+					}
+					p.life.worked += time.Duration((60+len(p.led()))*len(p.life.reactors)) * 50 * microsecond
+					for _, shard := range p.led() {
+						w.read(p, w.userIn(usEast, shard), history.Bounded)
+					}
+				}
+				w.run(5 * millisecond)
+			}
+		}
+		restart := w.kill(returning)
+		w.run(3 * second)
+		restart()
+		clear(w.coverage)
+		flood(6*second, 0.7)
+		w.expect(len(returning.led()) == 0, "while it is starved, the leads are %v", w.leads(usEast))
+		flood(15*second, 0.3)
+		w.expect(slices.Equal(w.leads(usEast), []int{2, 2, 2}) && w.coverage[handover] == 2, "the leads are %v, after %d handovers", w.leads(usEast), w.coverage[handover])
+	})
+}
+
 // Each node probes three of another region's, so some find it back long before others.
 func TestNoLeadMovesAsARegionReturnsNodeByNode(t *testing.T) {
 	t.Parallel()
