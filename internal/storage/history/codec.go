@@ -10,6 +10,8 @@ import (
 
 	"github.com/klauspost/compress/huff0"
 	"github.com/klauspost/compress/s2"
+
+	"github.com/homestead-db/homestead/internal/sys/prefetch"
 )
 
 // Each entry is compressed by itself, so that reading one needs no other. A few hundred bytes
@@ -35,9 +37,14 @@ const (
 type codec struct {
 	stored []byte
 	text   *s2.Dict
+	short  expander // of the same text
 	codes  *huff0.Decoder
 	// era is its folder's when it was learnt, or zero if it was loaded.
 	era uint32
+
+	tabulated sync.Once
+	book      *codebook
+	table     *codeTable
 
 	prepared sync.Once
 	encoder  encoder // without buffers
@@ -49,7 +56,8 @@ func newCodec(stored []byte) (*codec, error) {
 		return nil, err
 	}
 	if text := s2.NewDict(rest); text != nil {
-		return &codec{stored: stored, text: text, codes: codes.Decoder()}, nil
+		_, start := binary.Uvarint(rest)
+		return &codec{stored: stored, text: text, short: newExpander(rest[start:]), codes: codes.Decoder()}, nil
 	}
 	return nil, errors.New("the dictionary has no text")
 }
@@ -112,17 +120,45 @@ func codesFor(data []byte) (table []byte, size int) {
 	return bytes.Clone(codes.OutTable), len(codes.OutData)
 }
 
-var codedBuffers = sync.Pool{New: func() any { return new([maxCodedBytes]byte) }}
+var decodeBuffers = sync.Pool{New: func() any { return new(decodeBuffer) }}
+
+// decodingTable returns nil if some byte has no code, as learn never has it. The table is made at its first use, as most files get none.
+func (c *codec) decodingTable() *codeTable {
+	c.tabulated.Do(func() {
+		if c.book = newCodebook(c.codes); c.book != nil {
+			c.table = c.book.newTable()
+		}
+	})
+	return c.table
+}
+
+// expect starts loading the table of a codec, which may be nil. Decoding would otherwise wait for one line of it after another.
+func (c *codec) expect(batch *prefetch.Batch) {
+	if c != nil && c.decodingTable() != nil {
+		prefetch.Value(batch, c.table)
+		batch.Load()
+	}
+}
+
+var errMiscoded = errors.New("its codes are malformed")
 
 func (c *codec) decode(into []byte, how method, body []byte) (_ []byte, err error) {
 	if how == matchedCoded {
-		buffer := codedBuffers.Get().(*[maxCodedBytes]byte)
-		defer codedBuffers.Put(buffer)
-		if body, err = c.codes.Decompress1X(buffer[:0], body); err != nil {
-			return nil, err
+		buffer := decodeBuffers.Get().(*decodeBuffer)
+		defer decodeBuffers.Put(buffer)
+		table, ok := c.decodingTable(), false
+		if table != nil {
+			body, ok = c.book.decode(table, buffer, body)
+		}
+		if !ok {
+			return nil, errMiscoded
 		}
 	}
-	return c.text.Decode(into, body)
+	into, ok := c.short.expand(into, body)
+	if ok {
+		return into, nil
+	}
+	return c.text.Decode(into[:0], body)
 }
 
 // An encoder belongs to one writer, but shares its tables.
@@ -135,10 +171,10 @@ type encoder struct {
 
 func (c *codec) newEncoder() *encoder {
 	c.prepared.Do(func() { // and not before, as most files are only read
-		c.encoder.codes = newCodebook(c.codes)
-		if stored := c.text.Bytes(); !bytes.Equal(stored, noText) {
-			_, start := binary.Uvarint(stored)
-			c.encoder.text, c.encoder.short = c.text, newMatcher(stored[start:])
+		c.decodingTable()
+		c.encoder.codes = c.book
+		if !bytes.Equal(c.text.Bytes(), noText) {
+			c.encoder.text, c.encoder.short = c.text, newMatcher(c.short[:len(c.short)-strideBytes])
 		}
 	})
 	return new(c.encoder)

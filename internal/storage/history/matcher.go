@@ -14,6 +14,12 @@ const (
 	maxMatcherBytes = 2 * sampledEntryBytes
 )
 
+// The low two bits of a piece's first byte say what it is. The rest of a literal's are its length, or say where that is.
+const (
+	literalTag, nearTag, farTag = 0, 1, 2
+	mostInTag, twoBytesOfLength = 60, 61
+)
+
 // A matcher writes a short body in S2's format. S2's own encoder clears and fills a table of 64 KiB for each
 // body, to find where that repeats itself. This looks only in the dictionary's text, and so writes to no table.
 type matcher struct {
@@ -73,7 +79,6 @@ func sharedBytes(a, b []byte) (n int) {
 
 // appendLiteral takes up to 64 KiB.
 func appendLiteral(buf, text []byte) []byte {
-	const mostInTag, twoBytesOfLength = 60, 61
 	switch n := len(text) - 1; {
 	case n < 0:
 		return buf
@@ -87,7 +92,7 @@ func appendLiteral(buf, text []byte) []byte {
 
 // appendCopy takes a distance of under 64 KiB.
 func appendCopy(buf []byte, distance, n int) []byte {
-	const nearTag, farTag, longest = 1, 2, 64
+	const longest = 64
 	if n < 12 && distance < 1<<11 {
 		return append(buf, byte(distance>>8<<5|(n-4)<<2|nearTag), byte(distance))
 	}

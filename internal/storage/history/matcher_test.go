@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/klauspost/compress/huff0"
@@ -22,17 +23,20 @@ func collage(random *rand.Rand, text []byte, size int) (body []byte) {
 	return body[:size]
 }
 
-func TestS2DecodesWhatTheMatcherWrites(t *testing.T) {
+func TestS2AndAnExpanderDecodeWhatTheMatcherWrites(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	for _, size := range []int{s2.MinDictSize, 100, 2000, 16 << 10, s2.MaxDictSize} {
 		text := collage(random, []byte("the first sixteen bytes"), size)
-		m, dict := newMatcher(text), s2.MakeDict(text, nil)
+		m, dict, expander := newMatcher(text), s2.MakeDict(text, nil), newExpander(text)
 		before, after := 0, 0
 		for size := range maxMatcherBytes + 1 {
 			body := collage(random, text, size)
 			matched := m.append(nil, body)
 			if got, err := dict.Decode(nil, matched); err != nil || !bytes.Equal(got, body) {
 				t.Fatalf("%d bytes, against %d, came back changed: %v", size, len(text), err)
+			}
+			if got, ok := expander.expand(nil, slices.Grow(matched, strideBytes)); !ok || !bytes.Equal(got, body) {
+				t.Fatalf("%d bytes, against %d, were expanded wrongly", size, len(text))
 			}
 			before, after = before+size, after+len(matched)
 		}
@@ -58,16 +62,60 @@ func TestACodebookWritesWhatHuff0Does(t *testing.T) {
 		}
 		codes.Reuse = huff0.ReusePolicyMust
 		book := newCodebook(codes.Decoder())
+		decoding, buffer := book.newTable(), new(decodeBuffer)
 		for size := range 1000 {
 			text := append(draw(size), byte(size))
 			coded := book.encode(nil, text)
 			if got, err := codes.Decoder().Decompress1X(make([]byte, 0, maxCodedBytes), coded); err != nil || !bytes.Equal(got, text) {
 				t.Fatalf("%d bytes came back changed: %v", len(text), err)
 			}
+			if got, ok := book.decode(decoding, buffer, coded); !ok || !bytes.Equal(got, text) {
+				t.Fatalf("%x came back as %x", text, got)
+			}
+			spoiled := slices.Concat(coded[:random.IntN(len(coded))], []byte{byte(random.Uint32())}, coded[random.IntN(len(coded)):])
+			want, err := codes.Decoder().Decompress1X(make([]byte, 0, maxCodedBytes), spoiled)
+			if got, ok := book.decode(decoding, buffer, spoiled); ok != (err == nil) || ok && !bytes.Equal(got, want) {
+				t.Fatalf("%x gave %x and %v, where huff0 has %x and %v", spoiled, got, ok, want, err)
+			}
 			if want, _, err := huff0.Compress1X(text, codes); err == nil && !bytes.Equal(coded, want) {
 				t.Fatalf("%x became %x, and not %x", text, coded, want)
 			}
 		}
+	}
+}
+
+func TestTheLongestCodedTextComesBackAndALongerOneIsRefused(t *testing.T) {
+	table, _ := codesFor(make([]byte, 50_000))
+	codes, _, _ := huff0.ReadTable(table, nil)
+	book := newCodebook(codes.Decoder())
+	for size := maxCodedBytes - 100; size < maxCodedBytes+100; size++ {
+		text, ok := book.decode(book.newTable(), new(decodeBuffer), book.encode(nil, make([]byte, size)))
+		if ok != (size <= maxCodedBytes) || ok && len(text) != size {
+			t.Fatalf("%d bytes came back as %d: %v", size, len(text), ok)
+		}
+	}
+}
+
+// An expander may leave any block to S2, but never differs from it.
+func TestAnExpanderAgreesWithS2OnAnyBlock(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	text := collage(random, []byte("the first sixteen bytes"), 3000)
+	m, dict, expander, taken := newMatcher(text), s2.MakeDict(text, nil), newExpander(text), 0
+	for range 20_000 {
+		body := collage(random, text, random.IntN(300))
+		block := [...][]byte{m.append(nil, body), dict.Encode(nil, body)}[random.IntN(2)]
+		for range random.IntN(3) {
+			block[random.IntN(len(block))] = byte(random.Uint32())
+		}
+		if got, ok := expander.expand(nil, slices.Grow(block, strideBytes)); ok {
+			if want, err := dict.Decode(nil, block); err != nil || !bytes.Equal(got, want) {
+				t.Fatalf("%x gave %x, where S2 has %x and %v", block, got, want, err)
+			}
+			taken++
+		}
+	}
+	if taken < 5000 {
+		t.Errorf("it took only %d blocks", taken)
 	}
 }
 
