@@ -10,8 +10,6 @@ import (
 
 	"github.com/klauspost/compress/huff0"
 	"github.com/klauspost/compress/s2"
-
-	"github.com/homestead-db/homestead/internal/sys/prefetch"
 )
 
 // Each entry is compressed by itself, so that reading one needs no other. A few hundred bytes
@@ -41,10 +39,6 @@ type codec struct {
 	codes  *huff0.Decoder
 	// era is its folder's when it was learnt, or zero if it was loaded.
 	era uint32
-
-	tabulated sync.Once
-	book      *codebook
-	table     *codeTable
 
 	prepared sync.Once
 	encoder  encoder // without buffers
@@ -120,38 +114,14 @@ func codesFor(data []byte) (table []byte, size int) {
 	return bytes.Clone(codes.OutTable), len(codes.OutData)
 }
 
-var decodeBuffers = sync.Pool{New: func() any { return new(decodeBuffer) }}
-
-// decodingTable returns nil if some byte has no code, as learn never has it. The table is made at its first use, as most files get none.
-func (c *codec) decodingTable() *codeTable {
-	c.tabulated.Do(func() {
-		if c.book = newCodebook(c.codes); c.book != nil {
-			c.table = c.book.newTable()
-		}
-	})
-	return c.table
-}
-
-// expect starts loading the table of a codec, which may be nil. Decoding would otherwise wait for one line of it after another.
-func (c *codec) expect(batch *prefetch.Batch) {
-	if c != nil && c.decodingTable() != nil {
-		prefetch.Value(batch, c.table)
-		batch.Load()
-	}
-}
-
-var errMiscoded = errors.New("its codes are malformed")
+var codedBuffers = sync.Pool{New: func() any { return new([maxCodedBytes]byte) }}
 
 func (c *codec) decode(into []byte, how method, body []byte) (_ []byte, err error) {
 	if how == matchedCoded {
-		buffer := decodeBuffers.Get().(*decodeBuffer)
-		defer decodeBuffers.Put(buffer)
-		table, ok := c.decodingTable(), false
-		if table != nil {
-			body, ok = c.book.decode(table, buffer, body)
-		}
-		if !ok {
-			return nil, errMiscoded
+		buffer := codedBuffers.Get().(*[maxCodedBytes]byte)
+		defer codedBuffers.Put(buffer)
+		if body, err = c.codes.Decompress1X(buffer[:0], body); err != nil {
+			return nil, err
 		}
 	}
 	into, ok := c.short.expand(into, body)
@@ -171,8 +141,7 @@ type encoder struct {
 
 func (c *codec) newEncoder() *encoder {
 	c.prepared.Do(func() { // and not before, as most files are only read
-		c.decodingTable()
-		c.encoder.codes = c.book
+		c.encoder.codes = newCodebook(c.codes)
 		if !bytes.Equal(c.text.Bytes(), noText) {
 			c.encoder.text, c.encoder.short = c.text, newMatcher(c.short[:len(c.short)-strideBytes])
 		}

@@ -62,36 +62,15 @@ func TestACodebookWritesWhatHuff0Does(t *testing.T) {
 		}
 		codes.Reuse = huff0.ReusePolicyMust
 		book := newCodebook(codes.Decoder())
-		decoding, buffer := book.newTable(), new(decodeBuffer)
 		for size := range 1000 {
 			text := append(draw(size), byte(size))
 			coded := book.encode(nil, text)
 			if got, err := codes.Decoder().Decompress1X(make([]byte, 0, maxCodedBytes), coded); err != nil || !bytes.Equal(got, text) {
 				t.Fatalf("%d bytes came back changed: %v", len(text), err)
 			}
-			if got, ok := book.decode(decoding, buffer, coded); !ok || !bytes.Equal(got, text) {
-				t.Fatalf("%x came back as %x", text, got)
-			}
-			spoiled := slices.Concat(coded[:random.IntN(len(coded))], []byte{byte(random.Uint32())}, coded[random.IntN(len(coded)):])
-			want, err := codes.Decoder().Decompress1X(make([]byte, 0, maxCodedBytes), spoiled)
-			if got, ok := book.decode(decoding, buffer, spoiled); ok != (err == nil) || ok && !bytes.Equal(got, want) {
-				t.Fatalf("%x gave %x and %v, where huff0 has %x and %v", spoiled, got, ok, want, err)
-			}
 			if want, _, err := huff0.Compress1X(text, codes); err == nil && !bytes.Equal(coded, want) {
 				t.Fatalf("%x became %x, and not %x", text, coded, want)
 			}
-		}
-	}
-}
-
-func TestTheLongestCodedTextComesBackAndALongerOneIsRefused(t *testing.T) {
-	table, _ := codesFor(make([]byte, 50_000))
-	codes, _, _ := huff0.ReadTable(table, nil)
-	book := newCodebook(codes.Decoder())
-	for size := maxCodedBytes - 100; size < maxCodedBytes+100; size++ {
-		text, ok := book.decode(book.newTable(), new(decodeBuffer), book.encode(nil, make([]byte, size)))
-		if ok != (size <= maxCodedBytes) || ok && len(text) != size {
-			t.Fatalf("%d bytes came back as %d: %v", size, len(text), ok)
 		}
 	}
 }

@@ -1,11 +1,8 @@
 package history
 
 import (
-	"slices"
-
 	"github.com/homestead-db/homestead/internal/sys/aio"
 	"github.com/homestead-db/homestead/internal/sys/directio"
-	"github.com/homestead-db/homestead/internal/sys/prefetch"
 )
 
 // gapBytes between two entries cost less to read than a second access to the disk does.
@@ -34,41 +31,33 @@ func (e *Extent) Clip(p Pointer) Pointer {
 	return Pointer{p.Address, uint32(max(0, min(int64(p.Length), e.Bytes-p.Offset())))}
 }
 
-// A Window reads entries that the system's page cache has, and never waits for the disk. Once it is asked for two that lie
-// close together, as in a pack, it reads whole blocks and keeps the last. The zero value is ready for use.
+// A Window reads entries that the system's page cache has, and never waits for the disk. It keeps
+// its last blocks, as a pack has the next entry there too. The zero value is ready for use.
 type Window struct {
 	Decoder
 	file   *handle
 	offset int64
-	read   []byte
-	codec  *codec // that it last loaded
-	ahead  prefetch.Batch
+	blocks []byte
 }
 
 // maxWindowEntryBytes keeps a read brief, and an idle window small.
 const maxWindowEntryBytes = 16 << 10
 
-// Rest says that the processor may have forgotten the window's tables by its next use.
-func (w *Window) Rest() { w.codec = nil }
-
 // Fetch returns bytes for Decode, which are valid until the next call, or nil if they would take a read of the disk.
 func (w *Window) Fetch(f *File, at Pointer) []byte {
 	if at = f.Clip(at); !f.cacheable || at.Length == 0 || at.Length > maxWindowEntryBytes {
 		return nil
-	} else if w.codec != f.codec {
-		w.codec = f.codec
-		w.codec.expect(&w.ahead)
 	}
-	start, end, readTo := at.Offset(), at.Offset()+int64(at.Length), w.offset+int64(len(w.read))
-	if w.file != f.handle || start < w.offset || end > readTo {
-		if w.file == f.handle && end+directio.BlockBytes > w.offset && start < readTo+directio.BlockBytes {
-			start, end = int64(directio.RoundDown(int(start))), int64(directio.RoundUp(int(end)))
+	if end := at.Offset() + int64(at.Length); w.file != f.handle || at.Offset() < w.offset || end > w.offset+int64(len(w.blocks)) {
+		w.file, w.offset = nil, int64(directio.RoundDown(int(at.Offset())))
+		size := directio.RoundUp(int(end - w.offset))
+		if cap(w.blocks) < size {
+			w.blocks = make([]byte, size)
 		}
-		w.file, w.offset, w.read = nil, start, slices.Grow(w.read[:0], int(end-start))[:end-start]
-		if !aio.ReadCached(f.fd, w.read, start) {
+		if w.blocks = w.blocks[:size]; !aio.ReadCached(f.fd, w.blocks, w.offset) {
 			return nil
 		}
 		w.file = f.handle
 	}
-	return w.read[at.Offset()-w.offset:]
+	return w.blocks[at.Offset()-w.offset:]
 }
