@@ -37,6 +37,7 @@ func (soundBank) Inventory() Inventory { return Inventory{} }
 func (v *largeVolume) Schedule() *Schedule                  { return &v.schedule }
 func (v *largeVolume) Debt() *Debt                          { return v.debt }
 func (*largeVolume) Live() Bank                             { return soundBank{} }
+func (*largeVolume) Saved() bool                            { return false }
 func (*largeVolume) SaveDamage() error                      { return nil }
 func (*largeVolume) Tables() (Tables, error)                { return Tables{}, nil }
 func (*largeVolume) LargestOutcomeFile() int64              { return 0 }
