@@ -149,3 +149,20 @@ func TestALeaderKeepsOnlyItsOwnUsersHistory(t *testing.T) {
 		t.Errorf("its own order: %v after %v; its deleted key: %v after %v; another region's order: %v after %v", own, ownLoads, deleted, deletedLoads, foreign, foreignLoads)
 	}
 }
+
+func TestAFormerLeaderDropsItsHistoryAndIndexesNoMore(t *testing.T) {
+	sh := openShard(NewMemory(), patchSlots)
+	put := func(i int, value string) []byte {
+		return appendPut(nil, 0, History, userKey(1, fmt.Sprint(i)), []byte(value))
+	}
+	sh.SetWarm(true)
+	check(sh.Apply(append(put(0, "old"), put(1, "old")...)))
+	check(sh.Freeze(nil).Write())
+	sh.SetWarm(false)
+	follow(sh, put(0, "new"))
+	if check(sh.Freeze(nil).Write()); sh.slot(0).cleanBytes[historyClass] != 0 {
+		t.Error("it still has history in memory, and so will index each later order at its checkpoint")
+	}
+	expectOrder(t, sh, userKey(1, "0"), "new")
+	expectOrder(t, sh, userKey(1, "1"), "old")
+}
