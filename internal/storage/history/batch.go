@@ -23,6 +23,7 @@ type Batch struct {
 	Entries []Entry
 
 	memory, raw []byte
+	keptBytes   int
 	decoder     Decoder
 }
 
@@ -40,7 +41,10 @@ func (b *Batch) Add(e Entry) {
 }
 
 func (b *Batch) keep(part []byte) []byte {
-	b.memory = append(b.memory, part...)
+	if len(part) > cap(b.memory)-len(b.memory) { // the earlier parts stay where they are
+		b.memory = make([]byte, 0, max(2*cap(b.memory), len(part)))
+	}
+	b.memory, b.keptBytes = append(b.memory, part...), b.keptBytes+len(part)
 	return b.memory[len(b.memory)-len(part):]
 }
 
@@ -57,7 +61,7 @@ func (b *Batch) Read(f *File, at Pointer) (err error) {
 }
 
 // Bytes returns the size of the copies.
-func (b *Batch) Bytes() int { return len(b.memory) + len(b.Entries)*int(unsafe.Sizeof(Entry{})) }
+func (b *Batch) Bytes() int { return b.keptBytes + len(b.Entries)*int(unsafe.Sizeof(Entry{})) }
 
 // Reset ends them.
-func (b *Batch) Reset() { b.Entries, b.memory = b.Entries[:0], b.memory[:0] }
+func (b *Batch) Reset() { b.Entries, b.memory, b.keptBytes = b.Entries[:0], b.memory[:0], 0 }

@@ -2,10 +2,7 @@
 // saves the CPU that filling and flushing it would take.
 package directio
 
-import (
-	"sync"
-	"unsafe"
-)
+import "unsafe"
 
 // BlockBytes is the alignment that direct I/O needs of offsets, lengths and
 // memory.
@@ -30,17 +27,27 @@ func Grow(buf []byte, more int) []byte {
 }
 
 // spares are buffers for writers that last only as long as one checkpoint, and would each grow theirs anew.
-var spares sync.Pool
+// The collector would empty a sync.Pool between one checkpoint and the next.
+var spares = make(chan []byte, 6)
+
+// maxSpareBytes is what a writer needs unless it is in a hurry.
+const maxSpareBytes = 1 << 20
 
 // Borrow returns an empty buffer for Grow, which may have room already.
-func Borrow() []byte {
-	buf, _ := spares.Get().([]byte)
+func Borrow() (buf []byte) {
+	select {
+	case buf = <-spares:
+	default:
+	}
 	return buf
 }
 
 // Return takes a buffer from Grow that is no longer used.
 func Return(buf []byte) {
-	if buf != nil {
-		spares.Put(buf[:0]) //nolint:staticcheck // a header is little beside the buffer
+	if buf != nil && cap(buf) <= maxSpareBytes {
+		select {
+		case spares <- buf[:0]:
+		default:
+		}
 	}
 }
