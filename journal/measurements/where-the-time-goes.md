@@ -140,3 +140,36 @@ One run of e7877c55, which cost 21 core-hours. No answer was wrong, with 15 mill
 ## The whole load, after the redesigns
 
 **The question.** A quarter of the load no longer has refusals. Does the whole? A node then has 47 peers where it had 11, and each of its cells has other members, so rounds share fewer frames. A dead region has 48 lanes to take over, and 10 million partitions. The burst has never run for its ten minutes, in which merges and the expiry of `ONCE` ids may fall behind. Neither one host nor twelve machines can show any of that. The cluster is that of the first run: 48 nodes of six cores, and twenty generators.
+
+One run of e57bfd3e, which cost 128 core-hours. **It missed.** No answer was wrong, with 78 million reads in the audit. These machines were the noisiest yet: their hosts took 0.8 cores of six on average, and about 3 from four of them throughout.
+
+| | Peak | Region away | Its return | Burst of ten minutes |
+|---|--:|--:|--:|--:|
+| Cores of all nodes; times the limit | 56; 4.7 | | | 102; 3.5 |
+| Write p50; p99, ms | 81; 404 | 104; refused | 88; refused | 115; refused |
+| Read p50; p99, ms | 8; 328 | 10; refused | 9; refused | 13; 2,691 |
+| Writes refused | None | 2.0% | 2.2% | 2.8% |
+| Reads refused | None | 1.7% | 1.5% | 0.95% |
+| Share of time stalled: mean; worst machine | 6%; 38% | 7%; 36% | 7%; 35% | 10%; 53% |
+
+One generator of the twenty could not keep to its schedule. It made 87% of the refused reads and 31% of the refused writes, which count all the same. The dead region was writable after 1.95 s, and 4.8 s after it restarted. Its nodes had caught up after 27 s.
+
+| A node in the burst | First third | Second | Last |
+|---|--:|--:|--:|
+| Its cores | 1.95 | 2.17 | 2.24 |
+| Idle cores | 1.8 | 1.5 | 1.5 |
+| Threads that wait for a core | 2.0 | 3.0 | 3.1 |
+| Reactors | 3.7 | 4.3 | 4.3 |
+| MB/s read from disk; written | 9; 56 | 24; 64 | 25; 65 |
+| Resident memory, GB | 9.3 | 10.8 | 12.0 |
+| Attempts that all nodes refused, millions | 10 | 23 | 24 |
+
+- **The machines were full.** A node's tunnel took 1.4 cores, and a machine refused from about four fifths taken. So a node could use 2.3 to 2.8 of its six cores, and the slowest needed that for three leads.
+- **A burst gets dearer after three minutes,** as compactions begin. Five minutes had hidden that.
+- **Nodes that refused [kept their leads](../decisions/leads-leave-full-machines.md),** as they used no more than their neighbours.
+- **A node that refused also served less:** 4,000 writes a second where it had served 15,000, in the worst case.
+- The stand-in fared worst in the 30 s after its neighbour restarted, when it served both regions' callers and the catching up.
+- One node ran six reactors for 1.2 cores of their work, as a wait for a core counted as work.
+- Leads changed hands 959 times in 810 s.
+
+I had expected the quarter's result, since each node carries the same load. But among 48 machines some are always robbed, and their neighbours must have room for their leads.

@@ -2,10 +2,11 @@
 //
 // The directory's plan gives each node an equal number of leads. That is not enough when a node is
 // down, as its leads fall to its neighbours, or when some shards are much busier than others. So
-// members tell their leader how loaded their nodes are, and the leader applies seven rules:
+// members tell their leader how loaded their nodes are, and the leader applies these rules:
 //
 //   - Spreads passes a lead from a node with at least two more than planned to one with at least two fewer extra.
 //   - Relieves passes one from a node that is short of processors to one that has room for it.
+//   - Offloads passes one from a machine that cannot keep up to any that can, and would still be less full.
 //   - Escapes passes one from a node that is denied much of the processor time it asks for, to one that is not.
 //   - Quiets passes one that is in use from a machine that stalls to one that does so far less, and has room.
 //   - Shelters lets one leave a node that keeps being stopped, for one that has room.
@@ -183,6 +184,16 @@ func (m Move) Relieves() bool {
 		scale = min(m.From.Usage/100, 1)
 	}
 	return m.roomy() && (m.Fed() || m.From.Saturated) && m.From.Usage >= scale*hot && m.Share > scale*leastShare && m.To.Usage+m.Share <= m.From.Usage-scale*margin
+}
+
+// Offloads reports whether the move takes load off a full machine, whose node is about to refuse calls. That is worse than
+// any stall, so the taker's past does not count. Nor does its usage, as a slow or robbed machine is full at less.
+// About half of a lead's share is what the taker already spends as a follower. A lead that makes most of the load would take the trouble along.
+func (m Move) Offloads() bool {
+	full := m.From.Saturated && m.From.Taken >= hot && m.From.Trouble >= lastingTrouble && !m.From.Passing
+	stays := 2*m.Share <= m.From.Usage || m.From.Withheld >= m.To.Withheld+Starved
+	room := !m.To.Saturated && m.To.Taken+m.Share/2 <= m.From.Taken-leastShare
+	return full && stays && room && m.Share > leastShare && !m.From.Changing && !m.To.Changing
 }
 
 // Escapes reports whether the move takes a lead from a starved node to one that fares clearly better.

@@ -156,3 +156,23 @@ func TestAStoppedNodesLeadsFillAMemberNoFurtherThanItHasRoom(t *testing.T) {
 		t.Errorf("it took %d", m.To.Surplus)
 	}
 }
+
+// The giver's machine is slow or robbed, so that it is full while its node uses no more than the others do.
+func TestAFullMachineOffloadsToAnyThatKeepsUp(t *testing.T) {
+	for name, c := range map[string]struct {
+		to       Processors
+		share    Percent
+		offloads bool
+	}{
+		"to one that uses as much":     {Processors{Usage: 40, Taken: 68}, 10, true},
+		"to one that is often starved": {Processors{Usage: 15, Taken: 50, Withheld: 40, Trouble: 90}, 10, true},
+		"to one that is nearly full":   {Processors{Usage: 40, Taken: 80}, 10, false},
+		"to a saturated one":           {Processors{Usage: 40, Taken: 68, Saturated: true}, 10, false},
+		"a load that would follow":     {Processors{Usage: 10, Taken: 20}, 35, false},
+	} {
+		m := Move{From: Load{Processors: Processors{Usage: 40, Taken: 85, Saturated: true, Trouble: 20}}, To: Load{Surplus: 2, Processors: c.to}, Share: c.share, Planned: 4}
+		if m.Offloads() != c.offloads {
+			t.Errorf("%s: it moves is %v", name, !c.offloads)
+		}
+	}
+}

@@ -34,6 +34,9 @@ func (g *Group) makeRoom(p *peer, own health.Fitness, now time.Duration) {
 	g.logger.Info("another member has more room for the lead", "usage_percent", int(from.Usage), "its_usage_percent", int(to.Usage),
 		"withheld_percent", int(from.Withheld), "saturated", from.Saturated, "trouble_percent", int(from.Trouble), "its_trouble_percent", int(to.Trouble),
 		"stalled_percent", int(from.Stalled), "its_stalled_percent", int(to.PeakStalled))
+	if g.respiteAbove = 0; move.Offloads() {
+		g.respiteAbove = from.Taken / 2
+	}
 	switch {
 	case move.Spreads():
 	case from.Withheld >= balance.Starved: // which shows without the lead too
@@ -49,7 +52,7 @@ func (g *Group) makeRoom(p *peer, own health.Fitness, now time.Duration) {
 func (g *Group) roomier(own health.Fitness, successors []*peer, now time.Duration) (best *peer) {
 	for _, p := range successors {
 		move := g.moveTo(p, own, now)
-		helps := move.Spreads() || (move.Relieves() || move.Escapes() || move.Quiets()) && p.settledFor(timing.Steady, now)
+		helps := move.Spreads() || (move.Relieves() || move.Offloads() || move.Escapes() || move.Quiets()) && p.settledFor(timing.Steady, now)
 		if !helps || p.reluctant || p.fitness.Busy || p.fitness.Reachable < own.Reached || !g.asSound(p, own) || !slices.Contains(g.wanted(), p.id) || g.spares(p.id) {
 			continue
 		}

@@ -135,3 +135,20 @@ func TestLeadsFleeOnlyTheFirstOfSomeBriefSpells(t *testing.T) {
 		w.expect(len(victim.led()) == 0, "in a long spell the leads are %v", w.leads(usEast))
 	})
 }
+
+// Every node uses as much of its processors, but the slow machine has none left. One lead fewer is within its means.
+func TestASlowMachineThatCannotKeepUpGivesALeadAway(t *testing.T) {
+	t.Parallel()
+	playOn(t, wideLayout(3, 12), 1, func(w *world) {
+		w.run(10 * second)
+		slow := w.nodesIn(usEast)[0]
+		clear(w.coverage)
+		w.toilFor(20*second, usEast, 0.1, func(p *process) health.Supply {
+			if p == slow && len(p.led()) > 3 {
+				return health.Supply{Taken: 0.85, Strained: true}
+			}
+			return health.Supply{Taken: 0.7}
+		})
+		w.expect(len(slow.led()) == 3 && w.coverage[handover] == 1, "after %d handovers the leads are %v", w.coverage[handover], w.leads(usEast))
+	})
+}
