@@ -18,6 +18,8 @@ func readRawClock() time.Duration { return readClock(unix.CLOCK_MONOTONIC_RAW) }
 // processorTime returns how much the process has used.
 func processorTime() time.Duration { return readClock(unix.CLOCK_PROCESS_CPUTIME_ID) }
 
+func threadTime() time.Duration { return readClock(unix.CLOCK_THREAD_CPUTIME_ID) }
+
 // readClock cannot block, so it does not tell the scheduler, which would wake a thread.
 func readClock(id uintptr) time.Duration {
 	var t unix.Timespec

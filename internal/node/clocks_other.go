@@ -21,3 +21,6 @@ func processorTime() time.Duration {
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // fails only for bad arguments
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
+
+// threadTime is not told here, so a thread counts as never waiting for a processor.
+func threadTime() time.Duration { return readRawClock() }

@@ -22,7 +22,7 @@ type reactor struct {
 	now       func() time.Duration
 	alarm     *poll.Timer
 	due       atomic.Bool
-	busy      atomic.Int64 // the time of its passes, since that was last taken
+	effort    effort
 	passTimes *tally.Histogram
 
 	// These belong to its goroutine, and all but the first may be nil.
@@ -41,7 +41,7 @@ func newReactor(loop *poll.Loop, now func() time.Duration, passTimes *tally.Hist
 	r.due.Store(true)
 	loop.Timed = func(took, now time.Duration) {
 		passTimes.Observe(took)
-		if r.busy.Add(int64(took)); r.afterPass != nil {
+		if r.effort.note(took, now, threadTime); r.afterPass != nil {
 			r.afterPass(now)
 		}
 	}

@@ -25,9 +25,6 @@ const patiencePerCore, leastPatience, mostPatience = 5 * time.Millisecond, 300 *
 // grows by patiencePerPassedWrite for each such write a second, up to mostPassingPatience in all.
 const patiencePerPassedWrite, mostPassingPatience = 750 * time.Nanosecond, 2 * time.Millisecond
 
-// fullMachine is the share of its processors' time from which a machine has no room for another thread.
-const fullMachine = 0.88
-
 // There may be a reactor for each processor. Those are counted before any reactor has added its own.
 var (
 	processors  = runtime.GOMAXPROCS(0)
@@ -50,8 +47,7 @@ type reactors struct {
 	owners     []int // by job
 	moving     bool
 	measuredAt time.Duration
-	used       time.Duration   // of all processors, as of then
-	spent      []time.Duration // by job, likewise
+	spent      []time.Duration // by job, as of then
 	loads      []float64
 }
 
@@ -147,22 +143,18 @@ func (n *node) measureLoads(now time.Duration) []float64 {
 		accounted[r.owners[job]] += spent - r.spent[job]
 		r.loads[job], r.spent[job] = float64(spent-r.spent[job]), spent
 	}
-	var allBusy time.Duration
+	var weights [host.MaxParts]float64
 	for number, reactor := range r.all {
-		busy[number] = time.Duration(reactor.busy.Swap(0))
-		allBusy += busy[number]
+		var waited time.Duration
+		busy[number], waited = reactor.effort.take()
+		weights[number] = weigh(busy[number], waited, n.Supply().Taken) / float64(now-r.measuredAt)
 	}
 	r.busiest.Add(int64(slices.Max(busy[:])))
-	// A reactor that waits for a core looks busy too. On a full machine, another would only make that worse.
-	used, scale := processorTime(), 1/float64(now-r.measuredAt)
-	if n.Supply().Taken > fullMachine {
-		scale *= min(1, float64(used-r.used)/float64(allBusy+1))
-	}
-	r.measuredAt, r.used = now, used
+	r.measuredAt = now
 	// What else the loop did goes to its peers' account, and what else another reactor did to all its jobs'.
 	r.loads[0] = float64(max(0, busy[0]-accounted[0]))
 	for job, owner := range r.owners {
-		if r.loads[job] *= scale; owner > 0 {
+		if r.loads[job] *= weights[owner]; owner > 0 {
 			r.loads[job] *= float64(busy[owner]) / float64(accounted[owner]+1)
 		}
 	}
