@@ -8,6 +8,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/binary"
+	"io"
 	"log/slog"
 	"math/rand/v2"
 	"net"
@@ -16,6 +17,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/homestead-db/homestead/internal/base/pool"
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/sys/poll"
 	"github.com/homestead-db/homestead/internal/transport/netem"
@@ -329,5 +331,39 @@ func BenchmarkRoundTrip(b *testing.B) {
 				<-near.frames
 			}
 		})
+	}
+}
+
+// A trickle is a stream that yields a random part of what is asked for.
+type trickle struct {
+	io.Reader
+	random *rand.Rand
+}
+
+func (t trickle) Read(b []byte) (int, error) {
+	return t.Reader.Read(b[:min(len(b), 1+t.random.IntN(1<<t.random.IntN(20)))])
+}
+
+func TestFramesAreWholeWhereverReadsEnd(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	var stream []byte
+	for sequence := range uint64(500) {
+		frame := make([]byte, random.IntN(1<<random.IntN(20)))
+		_, _ = rand.NewChaCha8([32]byte{byte(sequence)}).Read(frame)
+		stream = append(frameHeader{length: uint32(len(frame)), sequence: sequence}.append(stream), frame...)
+	}
+	for _, pooled := range []bool{false, true} {
+		var again []byte
+		frames := reader{pooled: pooled, deliver: func(h frameHeader, frame []byte) {
+			again = append(h.append(again), frame...)
+			pool.Put(frame)
+		}}
+		source, buffer := trickle{bytes.NewReader(stream), random}, make([]byte, readBufferBytes)
+		for err := error(nil); err == nil; {
+			_, err = frames.readSome(source, buffer)
+		}
+		if !bytes.Equal(again, stream) {
+			t.Errorf("pooled %v: the frames differ from those that were sent", pooled)
+		}
 	}
 }
