@@ -24,13 +24,20 @@ func worthCompressing(before, after int) bool {
 	return before >= minCompressedBytes && before <= maxCompressedBytes && after <= before-before/16 && before <= after*maxCompressionRatio
 }
 
+// mayShrink reports whether to try. Once so many entries in a row have not shrunk, only one in so many is tried.
+func (p *Payload) mayShrink() bool {
+	const many = 8
+	p.unshrunk++
+	return p.unshrunk <= many || p.unshrunk%many == 0
+}
+
 // codeEffects may decode them into the payload's own buffer, where they last until it is next coded.
 func (p *Payload) codeEffects(c *wire.Codec) {
 	stored, compressed := p.Effects, false
 	if c.Since(6) {
-		if n := len(stored); !c.Decoding() && worthCompressing(n, n/2) {
+		if n := len(stored); !c.Decoding() && worthCompressing(n, n/2) && p.mayShrink() {
 			if p.buffer = snappy.Encode(p.buffer[:cap(p.buffer)], stored); worthCompressing(n, len(p.buffer)) {
-				stored, compressed = p.buffer, true
+				stored, compressed, p.unshrunk = p.buffer, true, 0
 			}
 		}
 		c.Bool(&compressed)

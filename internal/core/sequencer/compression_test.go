@@ -72,3 +72,28 @@ func TestAnEntrysSizeTellsNoWriterOfAnothersValue(t *testing.T) {
 		}
 	})
 }
+
+func TestCompressionIsSeldomTriedOnNoiseAndResumesAfterIt(t *testing.T) {
+	noise, text := make([]byte, 5000), repetitive(5000)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(noise)
+	var p Payload
+	shrinks := func(effects []byte) bool {
+		p.Reset()
+		p.Effects, p.buffer = effects, nil
+		return len(wire.Newest.Append(nil, &p)) < len(effects)
+	}
+	tried, missed := 0, 0
+	for range 400 {
+		if shrinks(noise); p.buffer != nil {
+			tried++
+		}
+	}
+	for range 100 {
+		if shrinks(noise); !shrinks(text) {
+			missed++
+		}
+	}
+	if tried > 60 || missed > 8 {
+		t.Errorf("it was tried on %d of 400 entries of noise, and then missed %d of 100 of text", tried, missed)
+	}
+}

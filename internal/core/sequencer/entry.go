@@ -42,7 +42,8 @@ type Payload struct {
 	// Events are for feeds and sends: see package event.
 	Events []byte
 
-	buffer []byte // see codeEffects
+	buffer   []byte // see codeEffects
+	unshrunk int    // see mayShrink
 }
 
 // A Handoff moves a partition to another lane.
@@ -86,7 +87,7 @@ func (p *Payload) Reset() {
 	clear(p.Receipts)
 	clear(p.Handoffs)
 	clear(p.Stays)
-	*p = Payload{Receipts: p.Receipts[:0], Handoffs: p.Handoffs[:0], Stays: p.Stays[:0], buffer: p.buffer}
+	*p = Payload{Receipts: p.Receipts[:0], Handoffs: p.Handoffs[:0], Stays: p.Stays[:0], buffer: p.buffer, unshrunk: p.unshrunk}
 }
 
 // codeChange takes a byte for a small number of either sign.
