@@ -7,6 +7,7 @@ import (
 
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/base/wire"
+	"github.com/homestead-db/homestead/internal/core/balance"
 )
 
 // A trio is a whole group, on disks and a network that take no time.
@@ -34,7 +35,8 @@ func newTrio(tb testing.TB) *trio {
 		m := &member{replica: replica{now: time.Hour}, trio: t}
 		t[i] = m
 		m.Group = New(Config{
-			Self: id, Checkpoint: Checkpoint{Members: founders}, Log: NewLog(0, m, func(err error) { tb.Fatal(err) }), Marks: memoryMarks{},
+			Account: new(balance.Ledger).Open(),
+			Self:    id, Checkpoint: Checkpoint{Members: founders}, Log: NewLog(0, m, func(err error) { tb.Fatal(err) }), Marks: memoryMarks{},
 			BatchBytes: 1 << 20, Env: &m.replica, Machine: idleMachine{}, Logger: slog.New(slog.DiscardHandler),
 		})
 		m.welcome(id%3+1, 5, Point{})

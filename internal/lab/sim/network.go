@@ -21,6 +21,8 @@ type network struct {
 	fingerprint uint64
 	// eavesdrop, if set, gets a copy of every frame, even one that is lost.
 	eavesdrop func(from, to *process, frame []byte)
+	// pooled is shown the buffers that frames are received in.
+	pooled func(frame []byte)
 }
 
 // A link is one direction between two processes.
