@@ -10,25 +10,32 @@ const (
 	floodRound, floodRounds, pacingRounds = 100 * time.Millisecond, 10, 3
 	// What disks and machines add to every answer is no queue. That is taken to rise by at most baseRise in a round.
 	baseRise = 200 * time.Microsecond
-	// bestFading is the share by which the best rate of answers falls in a round.
+	// bestFading is the share by which the best rate of answers falls in a round without refusals.
 	bestFading = 0.002
 
 	// A flood begins once a queue of onsetDelay has stood for onsetTime, the processors are full, and new calls come at leastExcess times
-	// the best rate. A node that stands in for a region is slow for a few seconds, with new connections and a cold cache, and its
-	// best must be measured after those. No fewer than leastFloodRate calls a second fill processors.
+	// the best rate. No fewer than leastFloodRate calls a second fill processors.
 	onsetDelay     = 50 * time.Millisecond
-	onsetTime      = 4 * time.Second
+	onsetTime      = 800 * time.Millisecond
 	leastExcess    = 1.2
 	leastFloodRate = 1000
+	// Calls are stuck behind a fault if over a trickle have been under way for stuckRounds, which is longer than any window's queue.
+	// A node that then stands in for a region is slow for a few seconds, with new connections and a cold cache. So no flood begins for settleTime.
+	stuckRounds, settleTime = 8, 3 * time.Second
 	// It ends once they are within that rate, or none has met the pace for calmTime. In case that rate was measured at a bad
 	// moment, it also has to begin anew after floodTime.
 	calmTime, floodTime = 500 * time.Millisecond, time.Minute
+	// If the queue stands for vainTime even at the least pace, something else makes it, such as a machine that stalls. The pace
+	// then only costs answers, and is not tried again for floodTime.
+	vainTime = 2500 * time.Millisecond
 
 	// While a queue of floodDelay stands on full processors, the pace is what drains that in floodDrainTime. It is then below
-	// the answers' rate by at least leastCut, and at most mostCut. It keeps leastPace of the best rate.
+	// the answers' rate by at least leastCut, and at most mostCut. It keeps leastPace of the best rate, and gives up
+	// at most mostWaived calls for each that must be refused in any case.
 	floodDelay                   = 10 * time.Millisecond
 	floodDrainTime               = 500 * time.Millisecond
 	leastCut, mostCut, leastPace = 0.04, 0.3, 0.65
+	mostWaived                   = 0.5
 	// It rises by leastRise in a round without a queue, and by as much more as the processors have had room, up to mostRise.
 	leastRise, mostRise = 0.01, 0.1
 	// burstTime is how much of the pace may be saved up, as calls come in bunches.
@@ -48,12 +55,16 @@ type flood struct {
 	// queuedFor grows with the time in which a queue of onsetDelay stands, and shrinks with any other.
 	queuedFor time.Duration
 	base      time.Duration // of the answers' delays
+	// vainFor does the same with the time at the least pace, and no flood begins before barredUntil.
+	vainFor, barredUntil time.Duration
 
 	credit                     float64 // calls
 	beganAt, creditedAt, metAt time.Duration
 
+	stuck   int // calls
 	retries retries
 	open    round
+	number  uint32             // of that
 	rounds  [floodRounds]round // the latest first
 }
 
@@ -61,6 +72,7 @@ type flood struct {
 type round struct {
 	began                      time.Duration
 	entered, refused, answered int
+	underWay                   int // of those that entered, until they count as stuck
 	// Of those that entered or were refused, sampled had a fingerprint, and retried of those had been refused before.
 	sampled, retried int
 	delays, lags     time.Duration // of those that were answered, and of the others
@@ -96,12 +108,25 @@ func (f *flood) noteOffer(a Applicant, refused bool) {
 		r.refused++
 	} else {
 		r.entered++
+		r.underWay++
 		f.credit--
 	}
 	if a.Fingerprint != 0 {
 		if r.sampled++; f.retries.note(a.Fingerprint, refused) {
 			r.retried++
 		}
+	}
+}
+
+// noteEnd follows any call that entered, in some round.
+func (f *flood) noteEnd(number uint32) {
+	switch age := f.number - number; {
+	case age == 0:
+		f.open.underWay--
+	case age <= stuckRounds:
+		f.rounds[age-1].underWay--
+	default:
+		f.stuck--
 	}
 }
 
@@ -135,37 +160,50 @@ func (f *flood) advance(full func() bool, now time.Duration) {
 		return
 	}
 	copy(f.rounds[1:], f.rounds[:])
-	f.rounds[0], f.open = f.open, round{began: now}
+	f.rounds[0], f.open, f.number = f.open, round{began: now}, f.number+1
 	answers, offers, _ := f.rates(floodRounds, now)
 	pacedAnswers, _, standing := f.rates(pacingRounds, now)
 	if !f.lasts.Load() {
-		f.best, f.base = f.best*(1-bestFading), f.base+baseRise*(span/floodRound)
+		f.base += baseRise * (span / floodRound)
+	}
+	if !f.lasts.Load() && f.rounds[0].refused == 0 {
+		f.best *= 1 - bestFading
 	}
 	f.best, f.base = max(f.best, answers, leastFloodRate), min(f.base, standing)
+	if f.stuck += f.rounds[stuckRounds].underWay; f.stuck > trickle {
+		f.barredUntil = max(f.barredUntil, now+settleTime)
+	}
 
+	least := max(leastPace*f.best, f.best-mostWaived*max(offers-f.best, 0))
 	switch {
 	case f.lasts.Load():
-		f.steer(full(), pacedAnswers, standing-f.base)
-		f.lasts.Store(offers > f.best && now-f.metAt < calmTime && now-f.beganAt < floodTime)
+		if f.steer(full(), pacedAnswers, least, standing-f.base); f.pace > least {
+			f.vainFor = max(f.vainFor-span, 0)
+		} else if f.vainFor += span; f.vainFor >= vainTime {
+			f.barredUntil = now + floodTime
+		}
+		f.lasts.Store(offers > f.best && now-f.metAt < calmTime && now-f.beganAt < floodTime && f.vainFor < vainTime)
 	case standing-f.base <= onsetDelay || span > floodRounds*floodRound:
 		f.queuedFor = max(f.queuedFor-span, 0)
+	case now < f.barredUntil:
+		f.queuedFor = 0
 	case !full() || f.queuedFor < onsetTime || offers <= leastExcess*f.best:
 		f.queuedFor = min(f.queuedFor+span, onsetTime)
 	default:
-		f.beganAt, f.creditedAt, f.metAt, f.credit, f.queuedFor = now, now-burstTime, now, 0, 0
-		f.steer(true, answers, standing-f.base)
+		f.beganAt, f.creditedAt, f.metAt, f.credit, f.queuedFor, f.vainFor = now, now-burstTime, now, 0, 0, 0
+		f.steer(true, answers, least, standing-f.base)
 		f.lasts.Store(true)
 	}
 }
 
-func (f *flood) steer(full bool, answers float64, queue time.Duration) {
+func (f *flood) steer(full bool, answers, least float64, queue time.Duration) {
 	switch {
 	case !full:
 		f.rise = min(f.rise+leastRise, mostRise)
 		f.pace *= 1 + f.rise
 	case queue > floodDelay:
 		cut := min(max(float64(queue-floodDelay)/float64(floodDrainTime), leastCut), mostCut)
-		f.pace, f.rise = max(answers*(1-cut), leastPace*f.best), 0
+		f.pace, f.rise = max(answers*(1-cut), least), 0
 	case f.rounds[0].delay()-f.base <= floodDelay:
 		f.pace, f.rise = f.pace*(1+leastRise), 0
 	}

@@ -3,6 +3,8 @@ package admission
 import (
 	"testing"
 	"time"
+
+	"github.com/homestead-db/homestead/internal/core/call"
 )
 
 // newProcess returns a plant whose capacity is that of its processors, after some time at 60% of that.
@@ -17,7 +19,7 @@ func TestWhatAFloodLetsInIsQuick(t *testing.T) {
 	for _, capacity := range []int{5, 20, 200} {
 		p, s := newProcess(capacity, 0)
 		s.rate = 2 * capacity
-		if p.run(5*time.Second, s); !p.shards[0].Flooded() {
+		if p.run(1500*ms, s); !p.shards[0].Flooded() {
 			t.Error("calls may still wait for a seat")
 		}
 		p.run(2*time.Second, s)
@@ -56,7 +58,7 @@ func TestRetriesKeepNoFloodGoing(t *testing.T) {
 	p, s := newProcess(40, 0)
 	p.crowd()
 	s.rate, s.retries = 80, 40
-	if p.run(6*time.Second, s); !p.shards[0].Flooded() {
+	if p.run(3*time.Second, s); !p.shards[0].Flooded() {
 		t.Fatal("there is no flood")
 	}
 	s.rate = 34
@@ -101,4 +103,27 @@ func TestAStallOnFullProcessorsIsNoFlood(t *testing.T) {
 	if p.run(3*time.Second, s); s.refused[Processors] > 0 {
 		t.Errorf("the refusals were %v", s.refused)
 	}
+}
+
+// Its capacity is what it was, but each answer is later than a strained process allows.
+func TestARobbedMachineKeepsItsThroughput(t *testing.T) {
+	for _, rate := range []int{19, 26, 40} {
+		p, s := newProcess(20, 0)
+		s.rate, s.retries = 19, 20
+		p.run(3*time.Second, s)
+		p.crowd()
+		s.rate, p.lag, p.strain = rate, 170*ms, call.MaxStrain
+		p.run(20*time.Second, s)
+		p.run(4*time.Second, s)
+		s.expect(t, 3900*19, 500*ms)
+	}
+}
+
+func TestAPaceThatShortensNoQueueIsGivenUp(t *testing.T) {
+	p, s := newProcess(20, 0)
+	p.crowd()
+	s.rate = 40
+	p.run(5*time.Second, s)
+	p.run(30*time.Second, s)
+	s.expect(t, 29_500*20, time.Second)
 }

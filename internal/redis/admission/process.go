@@ -14,6 +14,8 @@ const (
 	strainedSlack = 128
 	// strainedQueueTime is what a call may then spend in queues. More makes batches larger, but turns longer.
 	strainedQueueTime = 150 * time.Millisecond
+	// bestQueueTime is the same at the best rate of late.
+	bestQueueTime = 200 * time.Millisecond
 )
 
 // A ProcessWindow bounds the calls of all shards together, as they share the processors and the memory.
@@ -21,6 +23,9 @@ const (
 // While nothing is strained, it lets in all that there is memory for, and leaves queues to the shards' windows. As
 // the strain rises, the seats that need not be earned fall from that number to a few, by the same factor for
 // each step. So a stall or a burst is served, and only what keeps turns late is refused.
+//
+// Seats are also earned by the best rate of late. A machine that is robbed of its time may make every answer later than a
+// call is allowed to be, however few are let in. Recent answers alone would then shrink the window to a trickle.
 type ProcessWindow struct {
 	// Room returns the memory that calls under way may take.
 	Room func() (bytes int64)
@@ -47,6 +52,7 @@ func (p *ProcessWindow) enter(a Applicant, seat *Seat, now time.Duration) (full 
 	seat.enteredProcess = p.all.now
 	if p.take(*seat); !seat.bulk {
 		p.flood.noteOffer(a, false)
+		seat.round = p.flood.number
 	}
 	p.underWay += int(seat.width)
 	return None
@@ -55,7 +61,9 @@ func (p *ProcessWindow) enter(a Applicant, seat *Seat, now time.Duration) (full 
 func (p *ProcessWindow) leave(seat Seat, now time.Duration, answer *Answer) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.underWay -= int(seat.width)
+	if p.underWay -= int(seat.width); !seat.bulk {
+		p.flood.noteEnd(seat.round)
+	}
 	if answer != nil {
 		p.strain += (float64(answer.Strain)/float64(call.MaxStrain) - p.strain) / recentAnswers
 	}
@@ -73,14 +81,10 @@ func (p *ProcessWindow) refuse(a Applicant, now time.Duration) {
 	p.flood.noteOffer(a, true)
 }
 
-func (p *ProcessWindow) judgeFlood(now time.Duration) {
-	if p.Full != nil {
-		p.flood.advance(p.full, now)
-	}
-}
+func (p *ProcessWindow) judgeFlood(now time.Duration) { p.flood.advance(p.full, now) }
 
 // full also goes by the leaders' strain, as a gateway's own processors may be idle.
-func (p *ProcessWindow) full() bool { return p.Full() || p.strain > 0.9 }
+func (p *ProcessWindow) full() bool { return p.Full != nil && (p.Full() || p.strain > 0.9) }
 
 func (p *ProcessWindow) limit(bulk bool, now time.Duration) Limit {
 	calls, most, span := p.ledgerFor(bulk), max(int(p.Room()/seatMemoryBytes), trickle), p.trip+strainedQueueTime
@@ -93,6 +97,7 @@ func (p *ProcessWindow) limit(bulk bool, now time.Duration) Limit {
 	case !bulk && !p.flood.admits(now):
 		return Processors
 	case calls.hasRoom(span, 0): // which spares most calls the power
+	case !bulk && float64(calls.seated) < p.flood.best*(p.trip+bestQueueTime).Seconds():
 	case !calls.hasRoom(span, share(int(float64(most)*math.Pow(strainedSlack/float64(most), p.strain)), bulk)):
 		return Processors
 	}
