@@ -40,6 +40,7 @@ func (e groupEnv) Fitness() health.Fitness {
 		deaf := l.contacts.DeafTo(now)
 		f.Reachable -= min(f.Reachable, deaf)
 		f.Bypassed, f.Unreached = deaf > 0 || relayed, deaf > 0 || relayed && l.replicator.Isolated()
+		f.Returning = l.returning && !l.lanes.Loading && !l.inDoubt()
 		f.Reached, f.Bidding, f.ExpectsBid = min(f.Reached, f.Reachable), l.replicator.Bidding(), l.replicator.ExpectsBid(now)
 	}
 	return f

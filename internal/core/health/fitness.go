@@ -49,6 +49,8 @@ type Fitness struct {
 	// Bidding says that it leads, and has sealed a lane that it has yet to take. ExpectsBid says that
 	// another cell may soon need its promise. Neither is sent.
 	Bidding, ExpectsBid bool
+	// Returning says that it leads, and leaves its calls to a stand-in while it catches up from the others' logs. It is not sent.
+	Returning bool
 	// Bypassed says that it leads, and that some cell which is up has no direct link to it. Unreached
 	// says that there is no way through a third cell either. Neither is sent.
 	Bypassed, Unreached bool

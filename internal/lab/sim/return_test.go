@@ -258,3 +258,23 @@ func TestABusyRegionCatchesUpSlowlyButSurely(t *testing.T) {
 		})
 	}
 }
+
+// On rented machines, a node that was 0.3 s quicker to start had twice its leads when the callers came back.
+func TestLeadsGoBackWhileTheirRegionIsStillCatchingUp(t *testing.T) {
+	t.Parallel()
+	l := referenceLayout()
+	l.segmentBytes, l.limits.BatchBytes = 64<<20, 64<<10
+	playOn(t, l, scriptSeeds, func(w *world) {
+		planned := w.leader(usWest)
+		var restart func()
+		w.leaveBehind(func() func() {
+			restart = w.kill(planned)
+			return w.kill(others(w.nodesIn(usWest), planned)...)
+		})
+		w.until("the cell to stand back", func() bool { return w.coverage[returning] > 0 })
+		restart()
+		w.run(1500 * millisecond)
+		w.expect(w.leader(usWest) == planned && w.coverage[returned] == 0, "%s leads", w.leader(usWest).node.Name)
+		w.until("the cell to return", func() bool { return w.coverage[returned] > 0 })
+	})
+}
