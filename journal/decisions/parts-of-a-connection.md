@@ -24,7 +24,16 @@ Pushes count toward their limit wherever they wait. A connection that has had an
 
 ## What the models of clients show
 
-Twelve of `closing`'s rules were each taken out or loosened, and the test caught eight. It misses the close before new input, the limit on putting off, sending withheld bytes while calls run, and putting a repeated request off again. The test has its own small model of the connection, which could drift from the real one.
+Twelve of `closing`'s rules were each taken out or loosened, and the test caught eight. The other four needed callers that random mixes never made. Each now fails `TestAStopEndsSoonAndHarmsNoCallerThatIsHardToCatch` within nine seeds.
+
+| Rule | The caller that needs it |
+|---|---|
+| Closing before new input | One that begins a transaction as soon as its last has ended |
+| The limit on putting off | A load, beside a transaction that keeps the stop waiting for 20 rounds |
+| Sending withheld bytes while calls run | One whose pipeline ends in a blocking pop |
+| Putting a repeated request off again | Sixteen loads that halt: their stop takes 20 s without it, and under 6.4 with it |
+
+The test has its own small model of the connection, which could drift from the real one.
 
 My first model of redis-py had its pipelines halt for up to 1.45 s. In about one seed of 200, its connections were then never all between pipelines at once, and the stop ran for its whole two minutes. A real node then drops what is left. That has not been tried on real nodes. Those halts now have a test of their own, which later [showed a bug](../bugs/clients/halting-pipelines-outlast-a-stop.md).
 
@@ -36,10 +45,12 @@ Within its first few hundred seeds it found [unawaited writes that changed place
 
 Thirty-three rules were then each taken out, and the default 100 seeds caught 30. Random faults alone caught about half. The rest needed tests that aim their faults, as at a redirect that is on its way. Each rule was tried against the tests as they stood then, and not again at the end.
 
-| Not caught | Why | Its test in `server` |
-|---|---|---|
-| The deadline on waits for other nodes | No seed bounds a request's time. | `route_drain_test.go` |
-| Waiting only for what was queued at first | No model keeps a backlog at the old primary. | `route_queued_test.go` |
-| Reading input behind an open `WATCH` at once | It needs a break within a short wait. | `TestInputBehindAnOpenWatchIsReadAtOnce` |
+The last three now have such tests too, in `waits_test.go`, which each catch theirs in the first seed.
+
+| Rule | What the seeds had lacked |
+|---|---|
+| The deadline on waits for other nodes | A bound on a request's time |
+| Waiting only for what was queued at first | A client that keeps a backlog at the old primary |
+| Reading input behind an open `WATCH` at once | A break within a short wait |
 
 The test has no gateway, no stop and no restart of a whole region, and runs only in format 8.

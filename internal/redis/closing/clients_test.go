@@ -21,6 +21,10 @@ type caller struct {
 	shares bool
 	// loads says that it sends only long pipelines.
 	loads bool
+	// blocks says that its pipelines end in a request that takes seconds.
+	blocks bool
+	// transactions, if set, is how long each of its takes, and it then has nothing else. It reads meanwhile.
+	transactions time.Duration
 	// These bound its pipelines' length, the halts inside one, and the pauses between two.
 	longest     int
 	halt, pause time.Duration
@@ -30,6 +34,7 @@ type caller struct {
 	before   int // replies
 	repeats  int // of a request that was put off
 	watching bool
+	execAt   time.Duration
 	nextAt   time.Duration
 	keys     int
 }
@@ -81,6 +86,16 @@ func (c *caller) plan() {
 		c.repeats++
 		add(last[again].text)
 		return
+	case c.transactions > 0 && c.InTransaction && c.now < c.execAt:
+		add("get k")
+	case c.transactions > 0 && c.InTransaction:
+		add("exec")
+	case c.transactions > 0:
+		add("watch k")
+		c.execAt = c.now + c.transactions
+	case c.blocks:
+		write(1)
+		c.pipeline = append(c.pipeline, &request{text: "blpop k", takes: c.upTo(4 * time.Second)})
 	case c.loads:
 		write(c.longest/2 + c.random.IntN(c.longest/2))
 	case c.watching && !refusedWatch:
@@ -167,6 +182,34 @@ func TestAStopHarmsNoStockClient(t *testing.T) {
 		}
 		if t.Log(mix, longest); longest >= ServingTime {
 			t.Errorf("%q: a stop took %v, and so refused requests", mix, longest)
+		}
+	}
+}
+
+// Each has callers that need one of the rules, and the time within which their stop must end.
+func TestAStopEndsSoonAndHarmsNoCallerThatIsHardToCatch(t *testing.T) {
+	load := caller{name: "redis-py", loads: true, longest: 1000, pause: time.Second}
+	haltingLoad := caller{name: "redis-py", loads: true, longest: 1000, halt: passingTime - PollInterval, pause: 100 * time.Millisecond}
+	for name, c := range map[string]struct {
+		callers []caller
+		within  time.Duration
+	}{
+		"one transaction after another":    {[]caller{{name: "ioredis", shares: true, transactions: time.Second}}, 2 * time.Second},
+		"requests that block":              {[]caller{{name: "go-redis", blocks: true}}, StuckTime},
+		"a load beside a long transaction": {[]caller{load, {name: "redis-py", transactions: 20 * RoundTime}}, ServingTime},
+		"many loads":                       {slices.Repeat([]caller{haltingLoad}, 16), 4 * RoundTime},
+	} {
+		for seed := range uint64(20) {
+			n := &node{random: rand.New(rand.NewPCG(seed, 0))}
+			var callers []*caller
+			for i, one := range c.callers {
+				one.conn, one.keys, callers = n.dial(one.name, true), i<<32, append(callers, &one)
+			}
+			if took, err := stopAmid(n, callers); err != nil {
+				t.Fatalf("%s, seed %d: %v", name, seed, err)
+			} else if took > c.within {
+				t.Fatalf("%s, seed %d: the stop took %v", name, seed, took)
+			}
 		}
 	}
 }

@@ -18,6 +18,7 @@ const (
 
 type request struct {
 	text           string
+	takes          time.Duration // beyond the usual
 	ran, wasPutOff bool
 }
 
@@ -113,7 +114,7 @@ func (c *conn) mayRun(r *request) bool {
 		c.Wrote = c.Wrote || r.text != "get k" && r.text != "watch k"
 		c.InTransaction = c.InTransaction && r.text != "exec" || r.text == "watch k"
 	}
-	c.calls = append(c.calls, c.now+time.Duration(c.random.Int64N(int64(100*time.Millisecond))))
+	c.calls = append(c.calls, c.now+r.takes+time.Duration(c.random.Int64N(int64(100*time.Millisecond))))
 	return true
 }
 

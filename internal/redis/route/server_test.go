@@ -169,6 +169,9 @@ func (c *conn) run(spec *command.Spec, words, keys [][]byte) error {
 		return c.watch(keys)
 	case "exec":
 		return c.exec()
+	case "dbsize": // which runs alone
+		c.Await(time.Hour, func() bool { return c.Calls() == 0 })
+		c.say("OK")
 	case "get":
 		c.submit(keys[0], 0, func() string { return "OK" })
 	default:
