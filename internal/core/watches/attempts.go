@@ -22,6 +22,8 @@ type Request struct {
 	// Age returns that of its connection, and Opening is as in a Claim.
 	Age     func() time.Duration
 	Opening bool
+	// Held is how long the transaction has been already, which is taken off its DoubtTime.
+	Held time.Duration
 	// Last tells all nodes that this process's connections have ended for good, so that nobody need wait for it again.
 	Last bool
 }

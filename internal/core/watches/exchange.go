@@ -138,7 +138,7 @@ func (e *Exchange) Ask(r Request, done func(Report)) {
 			e.Env.Send(id, &Question{List: List{Run: e.Ledger.self.run}, Last: true})
 		}
 	}
-	e.begin(waiter{Request: r, id: e.Env.Random() | 1, since: e.Env.Now(), done: done})
+	e.begin(waiter{Request: r, id: e.Env.Random() | 1, since: e.Env.Now() - r.Held, done: done})
 	e.review(e.attempts[len(e.attempts)-1])
 	e.send()
 }

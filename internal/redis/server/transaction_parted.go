@@ -30,13 +30,17 @@ func (c host) Ask(request watches.Request) (*watches.Report, error) {
 	if c.server.options.Backend.Founding() == 0 { // so it can ask nobody yet
 		return nil, refusal(tryAgain + session.ErrUnfounded.Error())
 	}
+	since, grace := c.since(), c.server.limits.PassingTime
+	if c.settles() && !c.input.SeatedInBulk(c.now) && c.input.NewestAt < since { // so a stop has held it, for most of its time
+		request.Held, since, grace = since-c.input.NewestAt, c.input.NewestAt, grace/2
+	}
 	request.Age = c.OpenFor
 	var report atomic.Pointer[watches.Report]
 	c.server.options.Backend.AskOfWatches(request, func(r watches.Report) {
 		report.Store(&r)
 		c.task.Wake()
 	})
-	deadline := max(c.since()+c.server.limits.MaxWaitTime, c.now+c.server.limits.PassingTime)
+	deadline := max(since+c.server.limits.MaxWaitTime, c.now+grace)
 	defer c.wakeAt(deadline).Stop()
 	c.awaitInTime(func() bool { return report.Load() != nil || c.now >= deadline || c.output.Aborted() })
 	if came := report.Load(); came != nil {

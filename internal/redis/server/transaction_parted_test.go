@@ -1,6 +1,7 @@
 package server
 
 import (
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -329,4 +330,39 @@ func TestAConnectionThatHasOutlivedACellsNodesIsRefused(t *testing.T) {
 	}
 	routed.play(setB + " -> -TRYAGAIN: …restarted…\n" + setB + " -> -TRYAGAIN: …restarted…")
 	standalone.play(setBRuns)
+}
+
+// The third connection's open transaction keeps the stop from ending.
+func TestTheTimeForWhichAStopHoldsATransactionCountsTowardItsDoubt(t *testing.T) {
+	nodes := startWatchRegion(t)
+	region := nodes[0].options.Backend.(*watchNode).region
+	nodes[0].dialNamed("redis-py").play("WATCH b -> OK")
+	held, busy := nodes[1].dialNamed("redis-py"), nodes[1].dialNamed("redis-py")
+	busy.play("MULTI -> OK")
+	c := nodes[1].connections()[slices.IndexFunc(nodes[1].connections(), func(c *conn) bool {
+		return c.socket.RemoteAddr().String() == held.LocalAddr().String()
+	})]
+	stopped := nodes[1].beginStop()
+	locked := func(f func() bool) func() bool {
+		return func() bool {
+			c.mu.Lock()
+			defer c.mu.Unlock()
+			return f()
+		}
+	}
+	eventually(t, "it is held", locked(c.held))
+	held.send("MULTI", "SET b 1", "EXEC")
+	eventually(t, "its transaction waits", locked(func() bool {
+		if c.work != nil {
+			c.input.NewestAt -= watches.DoubtTime // whenever the round ends
+		}
+		return c.work != nil
+	}))
+	held.expect("OK", "QUEUED", "-TRYAGAIN: …without a WATCH…")
+	region.mu.Lock()
+	if region.now > 0 {
+		t.Errorf("it was in doubt for another %v", region.now)
+	}
+	region.mu.Unlock()
+	must(t, errors.Join(held.Close(), busy.Close(), <-stopped))
 }
