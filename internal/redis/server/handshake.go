@@ -4,6 +4,9 @@ import (
 	"errors"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/homestead-db/homestead/internal/redis/handshake"
+	"github.com/homestead-db/homestead/internal/sys/prefetch"
 )
 
 // shakeHands runs before the socket is attached, and blocks.
@@ -11,9 +14,16 @@ func (c *conn) shakeHands() (err error) {
 	_, inner := c.socket.Conn.(*innerConn)
 	if turns := c.server.handshakes; turns != nil && !inner {
 		c.secure, err = turns.Shake(c.socket, c.departed)
-		c.output.Secure = c.secure
+		c.output.Secure, c.secureMemory = c.secure, new(handshake.MemoryOf(c.secure))
 	}
 	return err
+}
+
+// expectRecords precedes a turn's use of TLS.
+func (c *conn) expectRecords() {
+	if c.secureMemory != nil {
+		prefetch.All(c.secureMemory[:])
+	}
 }
 
 func (c *conn) departed() (gone bool) {

@@ -71,6 +71,7 @@ func (s *Server) serveTogether(tasks []*fiber.Task) (waiting int) {
 func (c *conn) prefetch() {
 	prefetch.SpanUpTo(c, &c.guard).Now()
 	prefetch.Now(c.socket)
+	c.expectRecords()
 }
 
 // leave ends a connection's part in that.

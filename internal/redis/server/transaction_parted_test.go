@@ -339,7 +339,8 @@ func TestTheTimeForWhichAStopHoldsATransactionCountsTowardItsDoubt(t *testing.T)
 	nodes[0].dialNamed("redis-py").play("WATCH b -> OK")
 	held, busy := nodes[1].dialNamed("redis-py"), nodes[1].dialNamed("redis-py")
 	busy.play("MULTI -> OK")
-	c := nodes[1].connections()[slices.IndexFunc(nodes[1].connections(), func(c *conn) bool {
+	conns := nodes[1].connections()
+	c := conns[slices.IndexFunc(conns, func(c *conn) bool {
 		return c.socket.RemoteAddr().String() == held.LocalAddr().String()
 	})]
 	stopped := nodes[1].beginStop()

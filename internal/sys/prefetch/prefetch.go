@@ -31,6 +31,9 @@ func SpanOf[T any](p *T) Span {
 	return Span{start, start + unsafe.Sizeof(*p)}
 }
 
+// SpanAt returns that of so many bytes at an address.
+func SpanAt(start, bytes uintptr) Span { return Span{start, start + bytes} }
+
 // SpanUpTo returns that of the fields of *p before one of them.
 func SpanUpTo[T, F any](p *T, field *F) Span {
 	return Span{uintptr(unsafe.Pointer(p)), uintptr(unsafe.Pointer(field))}
@@ -50,6 +53,9 @@ func (s Span) Now() {
 	const mostBytes = 32 * LineBytes
 	load([]Span{{s.start, min(s.end, s.start+mostBytes)}})
 }
+
+// All starts loading some spans.
+func All(spans []Span) { load(spans) }
 
 // Slice adds the elements of s to a batch.
 func Slice[T any](b *Batch, s []T) {
