@@ -82,6 +82,18 @@ func (b *writeBatch) keep(r record) (at uint64) {
 	return at
 }
 
+// expect starts loading the memory that effects of some size are likely to be copied to.
+func (b *writeBatch) expect(batch *prefetch.Batch, effectsBytes int) {
+	bytes := min(effectsBytes, effectsAheadBytes) / 3
+	if b.filling < len(b.chunks) {
+		room := b.chunks[b.filling][len(b.chunks[b.filling]):]
+		batch.Bytes(room[:min(bytes, cap(room))])
+	}
+	room := b.writes[len(b.writes):]
+	prefetch.Slice(batch, room[:min(bytes/64, cap(room))])
+	batch.Load()
+}
+
 // record is for one that is in a chunk.
 func (b *writeBatch) record(w *queuedWrite) record {
 	return b.chunks[w.at>>32][uint32(w.at):][:w.bytes:w.bytes]
@@ -100,6 +112,7 @@ func (b *writeBatch) sort(scratch []queuedWrite) []queuedWrite {
 		next[1][order/digits%digits+1]++
 	}
 	scratch = slices.Grow(scratch[:0], len(b.writes))[:len(b.writes)]
+	clear(scratch) // which loads it far sooner than scattered stores would
 	for pass := range next {
 		next := &next[pass]
 		for digit := range digits {
@@ -145,6 +158,7 @@ func (sh *Bank) enqueue(effects []byte) (writes int) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	open, before := &b.open, len(b.open.writes)
+	open.expect(&sh.applier.batch, len(effects))
 	var recordBytes, boundBytes int
 	b.headers = b.headers[:0]
 	for number, body, rest, ok := cutTransaction(effects); ok; number, body, rest, ok = cutTransaction(rest) {
