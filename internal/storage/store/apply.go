@@ -198,14 +198,16 @@ func (a *applier) flush() {
 		}
 		w.slot.Read(&reader)
 		if w.old = reader.Guess(w.name.Hash); w.old != 0 {
-			w.old.Expect(batch, table.StartBytes)
+			w.old.Expect(batch, 1)
+		} else {
+			a.account.blocks.Expect(a.store.budget.heap, batch, len(w.record), patchAheadBytes)
 		}
 	}
 	patches := a.patches
 	for i, loaded := 0, 0; i < len(upcoming); i++ {
 		for ; loaded < min(i+recordsAhead, len(upcoming)); loaded++ {
 			if old := upcoming[loaded].old; old != 0 {
-				old.ExpectRest(batch, patchAheadBytes)
+				old.Expect(batch, patchAheadBytes)
 			}
 		}
 		batch.Load()

@@ -6,17 +6,35 @@ import "github.com/homestead-db/homestead/internal/sys/prefetch"
 // heap's locks, and reuses first the block that it freed last, which the processor still has.
 // The zero value is empty. A nil one has the heap serve each request.
 type BlockCache struct {
-	counts [sizeClasses]uint8
-	stacks [sizeClasses][2 * maxRefill]Ref
+	counts   [sizeClasses]uint8
+	expected [sizeClasses]uint8 // since the last was taken
+	stacks   [sizeClasses][2 * maxRefill]Ref
 }
 
 const maxRefill, refillBytes = 8, 8 << 10
 
-// nextBytes of the block that will be taken next are loaded ahead.
-const nextBytes = 1 << 10
-
 // refill returns how many blocks go to or from a BlockCache at a time.
 func (c sizeClass) refill() uint8 { return uint8(min(max(refillBytes/blockBytes[c], 1), maxRefill)) }
+
+// fill puts more blocks under those that it has, of which there are at most a refill.
+func (c *BlockCache) fill(h *Heap, class sizeClass) {
+	stack, more := &c.stacks[class], class.refill()
+	copy(stack[more:], stack[:c.counts[class]])
+	h.take(class, stack[:more])
+	c.counts[class] += more
+}
+
+// Expect adds to a batch up to so many bytes of the block that a record is likely to get, after those that are already expected.
+func (c *BlockCache) Expect(h *Heap, batch *prefetch.Batch, recordBytes, bytes int) {
+	class := classFor(recordBytes)
+	if n := c.counts[class]; c.expected[class] >= n && n <= class.refill() {
+		c.fill(h, class)
+	}
+	if c.expected[class] < c.counts[class] {
+		c.expected[class]++
+		batch.Bytes(c.stacks[class][c.counts[class]-c.expected[class]].first(min(int(blockBytes[class]), headerBytes+recordBytes, bytes)))
+	}
+}
 
 func (c *BlockCache) take(h *Heap, class sizeClass) Ref {
 	if c == nil {
@@ -24,18 +42,15 @@ func (c *BlockCache) take(h *Heap, class sizeClass) Ref {
 		h.take(class, one[:])
 		return one[0]
 	}
-	n, stack := &c.counts[class], &c.stacks[class]
-	if *n == 0 {
-		*n = class.refill()
-		h.take(class, stack[:*n])
+	if c.expected[class] = 0; c.counts[class] == 0 {
+		c.fill(h, class)
 	}
-	if *n--; *n > 0 {
-		prefetch.SpanOfSlice(stack[*n-1].first(min(int(blockBytes[class]), nextBytes))).Now()
-	}
-	return stack[*n]
+	c.counts[class]--
+	return c.stacks[class][c.counts[class]]
 }
 
-func (c *BlockCache) give(h *Heap, class sizeClass, ref Ref) {
+func (c *BlockCache) give(h *Heap, ref Ref) {
+	class := *ref.page().size()
 	if c == nil {
 		h.give(class, []Ref{ref})
 		return

@@ -74,16 +74,7 @@ func (r Ref) header() *header { return (*header)(r.pointer()) }
 func (r Ref) bytes() []byte { return (*[maxBlockBytes]byte)(r.pointer())[headerBytes:] }
 
 func (r Ref) first(bytes int) []byte { return unsafe.Slice((*byte)(r.pointer()), bytes) }
-
-// class goes by the record, which whoever asks has just read. Its page's description would be one more wait for memory.
-func (r Ref) class() sizeClass {
-	b := r.bytes()
-	if b[0] == elsewhere {
-		return 0
-	}
-	_, _, end := Layout(b)
-	return classFor(end)
-}
+func (r Ref) block() []byte          { return r.first(int(blockBytes[*r.page().size()])) }
 
 // Hold keeps the record as it is until a call of Table.Release, even if the table forgets it.
 func (r Ref) Hold() { r.header().holds++ }
@@ -94,8 +85,13 @@ func (r Ref) Tag() uint32 { return r.header().tag }
 // SetTag changes that number.
 func (r Ref) SetTag(tag uint32) { r.header().tag = tag }
 
-// Expect adds the first so many bytes of the block to a batch, even if it has fewer. It needs no lock.
-func (r Ref) Expect(batch *prefetch.Batch, bytes int) { batch.Bytes(r.first(bytes)) }
+// Expect adds up to so many bytes of the block to a batch. It needs no lock.
+func (r Ref) Expect(batch *prefetch.Batch, bytes int) {
+	if bytes > minBlockBytes {
+		bytes = min(bytes, len(r.block()))
+	}
+	batch.Bytes(r.first(bytes))
+}
 
 // elsewhere is the kind of a block whose record is on Go's heap. No record has it.
 const elsewhere = 0
@@ -156,10 +152,11 @@ func (h *Heap) largeRecord(ref Ref) []byte {
 
 // Size returns the memory that a record takes.
 func (h *Heap) Size(ref Ref) int {
-	if ref.bytes()[0] == elsewhere {
-		return minBlockBytes + len(h.largeRecord(ref))
+	block := ref.block()
+	if block[headerBytes] == elsewhere {
+		return len(block) + len(h.largeRecord(ref))
 	}
-	return int(blockBytes[ref.class()])
+	return len(block)
 }
 
 // UsedBytes returns the size of the blocks that have been taken, and not given back.
@@ -189,7 +186,7 @@ func (h *Heap) take(class sizeClass, refs []Ref) {
 	for i := range refs {
 		if b.open.first == 0 {
 			id := takePage(b.usedBytes >= growingBytes)
-			*id.page() = page{class: class}
+			*id.page(), *id.size() = page{}, class
 			b.open.push(id)
 			free += blocks
 		}
@@ -219,9 +216,6 @@ func (h *Heap) give(class sizeClass, refs []Ref) {
 	for _, ref := range refs {
 		id := ref.page()
 		p, block := id.page(), uint32(ref-id.start())/uint32(size>>unitBits)
-		if p.class != class {
-			panic("table: a record has changed its size")
-		}
 		p.taken[block/64] &^= 1 << (block % 64)
 		if p.used == blocks {
 			b.full.remove(id)
@@ -241,10 +235,10 @@ func (h *Heap) give(class sizeClass, refs []Ref) {
 // sparse reports that a block's page has room to spare, and is not the one being filled.
 func (h *Heap) sparse(ref Ref) bool {
 	id := ref.page()
-	b := &h.bins[id.page().class]
+	b := &h.bins[*id.size()]
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return id != b.open.first && id.page().used*16 < id.page().class.blocksPerPage()*15
+	return id != b.open.first && id.page().used*16 < id.size().blocksPerPage()*15
 }
 
 // Store returns a new block with a copy of a record, and one hold on it.
@@ -272,12 +266,11 @@ func (h *Heap) release(cache *BlockCache, ref Ref) {
 	if ref.bytes()[0] == elsewhere {
 		h.large.Delete(ref)
 	}
-	class := ref.class()
 	if h.poisons {
-		poisoned := ref.first(int(blockBytes[class]))[headerBytes:]
+		poisoned := ref.block()[headerBytes:]
 		for n := copy(poisoned, "\xdb"); n < len(poisoned); {
 			n += copy(poisoned[n:], poisoned[:n])
 		}
 	}
-	cache.give(h, class, ref)
+	cache.give(h, ref)
 }

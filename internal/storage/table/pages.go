@@ -31,7 +31,6 @@ type arena struct {
 type page struct {
 	next, prev pageID
 	used       int32
-	class      sizeClass
 	taken      [pageBytes / minBlockBytes / 64]uint64 // a bit for each block
 }
 
@@ -40,8 +39,12 @@ type pageID uint32
 
 var arenas [1 << (refBits + unitBits - arenaBits)]*arena
 
-func (id pageID) page() *page { return &arenas[id/pagesPerArena].pages[id%pagesPerArena] }
-func (id pageID) start() Ref  { return Ref(id) << (pageBits - unitBits) }
+// sizes are those of each page's blocks. They lie together, as the same place in each arena would compete for the same lines of the processor's cache.
+var sizes [1 << (refBits + unitBits - pageBits)]sizeClass
+
+func (id pageID) page() *page      { return &arenas[id/pagesPerArena].pages[id%pagesPerArena] }
+func (id pageID) size() *sizeClass { return &sizes[id%pageID(len(sizes))] }
+func (id pageID) start() Ref       { return Ref(id) << (pageBits - unitBits) }
 
 var pool struct {
 	sync.Mutex

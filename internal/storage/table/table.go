@@ -328,18 +328,18 @@ func (r *Reader) ExpectPlace(batch *prefetch.Batch, hash uint64) {
 func (r *Reader) ExpectRecord(batch *prefetch.Batch, hash uint64) Ref {
 	ref := r.Guess(hash)
 	if ref != 0 {
-		batch.Bytes(ref.first(StartBytes))
+		batch.Bytes(ref.first(startBytes))
 	}
 	return ref
 }
 
-// StartBytes of a block have most names.
-const StartBytes = 48
+// startBytes of a block have most names.
+const startBytes = 48
 
 // ExpectRest adds the third, which is the rest of that record up to so many bytes.
 func (r Ref) ExpectRest(batch *prefetch.Batch, bytes int) {
-	if _, _, end := Layout(r.bytes()); headerBytes+end > StartBytes {
-		batch.Bytes(r.first(headerBytes + min(end, bytes))[StartBytes:])
+	if _, _, end := Layout(r.bytes()); headerBytes+end > startBytes {
+		batch.Bytes(r.first(headerBytes + min(end, bytes))[startBytes:])
 	}
 }
 
