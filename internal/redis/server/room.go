@@ -33,7 +33,7 @@ func (f *forecast) note(bytes int) (news bool) {
 	return !f.informed.Swap(true)
 }
 
-// awaitForecast precedes a call that returns data. The wait counts against the call's own time.
+// awaitForecast precedes a call that returns data. The wait counts against its time, and that of those behind it.
 func (c *conn) awaitForecast() {
 	f := &c.forecast
 	if c.queue.returning == 0 {
@@ -48,9 +48,7 @@ func (c *conn) awaitForecast() {
 	}
 	timer := time.AfterFunc(f.probedAt+c.server.limits.probeTime-c.now, c.task.Wake)
 	defer timer.Stop()
-	for c.flush(); blind(); c.flush() {
-		c.standBy()
-	}
+	c.awaitInTime(func() bool { return !blind() })
 }
 
 // mayStart is false for a call whose reply would have to be kept, however large, by a node that is overrun.

@@ -192,3 +192,15 @@ func TestABatchIsSentAgainOnlyAsItsRepliesHaveRoom(t *testing.T) {
 		p.expectLengths(size)
 	}
 }
+
+// What is left in the socket would get a fresh deadline, even from a client that may be held up.
+func TestRequestsBehindAWaitForAReplysSizeAreDatedAsTheyCome(t *testing.T) {
+	r := startPatientRig(t, nil, 1<<20)
+	p := r.dial()
+	r.backend.hold()
+	p.send(append([]string{"PING"}, slices.Repeat([]string{"LPOP q"}, probeCalls+1)...)...)
+	p.expect("PONG") // sent only when the reader stops
+	p.send("INCR k")
+	r.awaitConn("the request has been read", func(c *conn) bool { return c.input.Bytes() > 0 })
+	r.resume()
+}

@@ -35,3 +35,11 @@ After a power cut, the checker had ten answers of 2.0 to 2.2 s from one node, fo
 For a second after a reactor has stalled, it now asks the kernel when each socket's last input came, and takes that off the call's time. Asking always would cost every request a system call. A connection that went on sending through the stall gains nothing, as only its newest input has a date. `TestAStallCountsAgainstTheRequestsThatLayInTheSocket` shows it.
 
 At first that also counted waits that the node had excused, such as a patient client's behind its own blocking command. After any stall of 20 ms, such a request could lose a second of its time. The age now stops at the last excuse: see `TestAStallCountsNoTimeThatWasExcused`.
+
+## Behind a wait for a reply's size
+
+While all nodes were down, the checker had seven answers of 2.0 to 2.1 s from gateways, of 463,000. Each was among the last few requests of a client that sends 60 without awaiting any.
+
+A connection starts 32 calls that return data, and then waits up to 500 ms for one to show how much. For a client that may be held up, that wait left later requests in the socket, and they were dated only at its end. The wait is in vain only when nothing is answered, and so when those requests need all their time. It now reads ahead, as the wait for a seat does: see `TestRequestsBehindAWaitForAReplysSizeAreDatedAsTheyCome`.
+
+Others after a restart of all nodes may have come from [a new leader's backlog](restarted-node-stands-still.md).
