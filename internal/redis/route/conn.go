@@ -57,8 +57,9 @@ type Conn struct {
 	agedBytes int
 	agedAt    uint64
 	drained   topology.Drained
-	// queued has its waits for other nodes' backlogs.
-	queued map[topology.Slot]*redirect.Wait
+	// queued has its waits for other nodes' backlogs, and failures counts those in vain since its input last ran dry.
+	queued   map[topology.Slot]*redirect.Wait
+	failures int
 	// undrained is that wait's report, if it had not come by the deadline of the request in hand.
 	undrained *drainReport
 	deadline  time.Duration
@@ -117,8 +118,8 @@ func (c *Conn) Submitted() { c.submitted++ }
 
 // CaughtUp notes that all whole requests have run. It is given what lies in the socket, which it seldom asks for.
 func (c *Conn) CaughtUp(unread func() int) {
-	if c.skipped.Has(c.readBytes) && len(c.input.Partial)+unread() == 0 {
-		c.skipped = redirect.Skipped{} // as its client is held up no more
+	if (c.skipped.Has(c.readBytes) || c.failures > 0) && len(c.input.Partial)+unread() == 0 {
+		c.skipped, c.failures = redirect.Skipped{}, 0 // as its client is held up no more
 	}
 }
 

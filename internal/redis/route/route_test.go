@@ -257,8 +257,46 @@ func TestALeadThatComesStraightBackReordersNoWrite(t *testing.T) {
 	}, "MOVED for ioredis")
 }
 
+// Two nodes may then each have requests that the other takes for earlier ones.
+func TestAClientGetsOverLeadsThatHaveMovedToAndFro(t *testing.T) {
+	sweep(t, func(w *world) {
+		c, sentAt, servedAt := w.newClient("ioredis"), map[int]time.Duration{}, map[int]time.Duration{}
+		keys := make([]string, 20*shards)
+		for i := range keys {
+			keys[i] = w.keyIn(i%shards, i/shards)
+		}
+		w.spawn(nil, func(t *task) {
+			for n := 0; ; n++ {
+				sentAt[n] = w.now
+				c.send(keys[n%len(keys)], func(r reply) {
+					if r.text == "OK" {
+						servedAt[n] = w.now
+					}
+				}, "GET "+keys[n%len(keys)])
+				t.sleep(5 * step)
+			}
+		})
+		w.callTime = 100 * step
+		for range 6 {
+			n := w.nodes[w.anyNode()]
+			n.pausedAt, n.resumeAt = w.now, w.now+450*step
+			w.run(300 * step)
+			w.moveLeadsFrom(n.Self)
+			w.after(w.upTo(time.Second), c.fetchMap)
+			w.run(350 * step)
+		}
+		calmAt := w.now + 3*time.Second
+		w.run(5 * time.Second)
+		for n := range len(sentAt) {
+			if at := sentAt[n]; at >= calmAt && at < calmAt+time.Second && servedAt[n] == 0 {
+				w.fail("a request of %v was not served", at-time.Hour)
+			}
+		}
+	}, "still waiting at another node")
+}
+
 func TestLeadsThatMoveToAndFroReorderNoWrite(t *testing.T) {
-	expectFailure(t, "leads-that-move-twice", 498, func(w *world) { // about one seed in 500 shows it
+	expectFailure(t, "leads-that-move-twice", 498, func(w *world) { // about one seed in 100 shows it
 		c := w.startWriters("ioredis")[0]
 		w.callTime = 200 * step
 		for range 40 {

@@ -160,20 +160,33 @@ func (c *Conn) awaitEarlier(slot topology.Slot, words [][]byte) error {
 		}
 		until := c.deadline
 		if slices.ContainsFunc(awaited, redirect.IsQueued) { // so it is as if late in a pipeline
-			// Two connections may be waiting for each other, each with thousands of requests. So their patience runs out.
-			until = began + c.node.Limits.MaxDrainTime>>wait.Failures
+			until = began + c.patience(slot, wait)
 		}
 		if c.deadline = max(c.deadline, until); c.host.Now() >= until {
-			wait.Failures++
-			return errQueued
+			return c.waitedInVain(wait)
 		}
 		c.host.Await(retryInterval, func() bool { return false })
 		if bytes, at := c.agedBytes, c.agedAt; !c.awaitDrains(awaited) {
 			c.agedBytes, c.agedAt, c.undrained = bytes, at, nil // the last report still serves other slots
-			wait.Failures++
-			return errQueued
+			return c.waitedInVain(wait)
 		}
 	}
+}
+
+// patience is how long a request waits for those that are queued elsewhere. Two connections may be waiting for each other,
+// each with thousands of requests for as many slots. So it runs out, and first at a node that has lost the slot again.
+func (c *Conn) patience(slot topology.Slot, wait *redirect.Wait) time.Duration {
+	most := c.node.Limits.MaxDrainTime
+	if !c.node.isPrimary(slot) {
+		most = min(most, c.node.Limits.PassingTime)
+	}
+	return most >> max(wait.Failures, c.failures)
+}
+
+func (c *Conn) waitedInVain(wait *redirect.Wait) error {
+	wait.Failures++
+	c.failures++
+	return errQueued
 }
 
 // queuedWait returns a slot's wait, and leaves in the report only what that is for. One is kept from a report that the
