@@ -8,6 +8,14 @@ import (
 // Format returns the version that the cluster writes in. Any goroutine may call it.
 func (h *Host) Format() wire.Version { return h.format.Version() }
 
+// KnownFormat is Format, but zero until the host has a founding. Any goroutine may call it.
+func (h *Host) KnownFormat() wire.Version {
+	if h.cfg.Founding.Saved.ID == 0 && !h.formatAdopted.Load() {
+		return 0
+	}
+	return h.Format()
+}
+
 // BelowFloor reports that the host's folder is of a cluster which nobody has ordered up to wire.Floor, for all that it knows.
 // Its own format does not tell, and nor does its folder's after one start. Any goroutine may call it.
 func (h *Host) BelowFloor() bool {
@@ -21,14 +29,14 @@ type foundingFormat struct {
 	version wire.Version
 }
 
-// adoptFormat takes on the format of the founding that the host has just joined. So whoever knows
-// the founding knows the format, and no client is told that a finished upgrade is not.
+// adoptFormat takes on the format of the founding that the host has just joined.
 func (h *Host) adoptFormat() {
 	id := h.founding.ID()
 	h.format.Raise(id.Format())
 	if heard := h.overheard.Load(); heard != nil && heard.id == id {
 		h.format.Raise(heard.version)
 	}
+	h.formatAdopted.Store(true)
 }
 
 // saveFormat notes in the folder that the previous release can no longer use it.

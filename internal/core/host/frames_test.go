@@ -44,12 +44,12 @@ func TestAGatewayKnowsTheFormatAsSoonAsTheFounding(t *testing.T) {
 		c, shard, message := wire.Newest.Encoder(nil), topology.Shard(0), wire.Value(answer)
 		codeHead(&c, &id)
 		codeMessage(&c, &shard, &message)
-		if _, err := h.Accept(from+1, transport.Control, c.Buffer(), nil); err != nil || h.Format() != wire.Floor {
+		if _, err := h.Accept(from+1, transport.Control, c.Buffer(), nil); err != nil || h.Format() != wire.Floor || h.KnownFormat() != 0 {
 			t.Fatalf("a stranger's frame left it in format %d (%v)", h.Format(), err)
 		}
 		h.founding.Receive(from+1, answer)
 	}
-	if h.founding.ID() != id || h.Format() != wire.Newest {
+	if h.founding.ID() != id || h.KnownFormat() != wire.Newest {
 		t.Errorf("it has joined %v in format %d", h.founding.ID(), h.Format())
 	}
 }

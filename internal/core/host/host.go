@@ -115,6 +115,7 @@ type Host struct {
 	founding      *founding.Member
 	unfounded     atomic.Bool // as of the last turn
 	overheard     atomic.Pointer[foundingFormat]
+	formatAdopted atomic.Bool
 	directory     *directory.Directory
 	router        *router.Router
 	batches       *proxy.Sender // or nil

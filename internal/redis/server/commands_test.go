@@ -317,3 +317,12 @@ func TestCommandsOfFormat8WaitForIt(t *testing.T) {
 		HGETDEL h FIELDS 1 f -> -ERR this needs format 8…
 		HS.DO {u} RUN 7 HS.SEND HEXPIRE h 5 FIELDS 1 f -> -ERR this needs format 8…`)
 }
+
+func TestAProcessThatHasJustStartedTellsNobodyToFinishAnUpgrade(t *testing.T) {
+	t.Parallel()
+	p := startRig(t, func(o *Options, _ *limits) { o.Format = func() wire.Version { return 0 } }).dial()
+	p.play(`HGETDEL h FIELDS 1 f -> -TRYAGAIN…
+		HS.DO {u} RUN 3 PUBLISH {u} paid -> -TRYAGAIN…`)
+	p.send("SUBSCRIBE news")
+	p.expectEnd()
+}

@@ -58,7 +58,7 @@ func (c *conn) info(wanted [][]byte) error {
 		{"Commandstats", nil},
 		{"Cluster", resp.Fields{
 			"cluster_enabled", 1, "cluster_fingerprint", fmt.Sprintf("%.8x", sha256.Sum256([]byte(s.options.Cluster.ID))),
-			"regions", strings.Join(s.regionNames(), ","), "cluster_format", s.format(),
+			"regions", strings.Join(s.regionNames(), ","), "cluster_format", max(s.format(), wire.Floor),
 		}},
 		{"Keyspace", nil},
 		{"Serving", nil},
@@ -97,6 +97,20 @@ func (s *Server) format() wire.Version {
 		return wire.Newest
 	}
 	return s.options.Format()
+}
+
+// errFormatUnknown is what a gateway or an empty node says in its first moments, where any other error would pass for final.
+var errFormatUnknown error = refusal(tryAgain + "the process has yet to hear which format the cluster writes")
+
+// needFormat8 returns a request's error for an earlier format, if it applies.
+func (s *Server) needFormat8(earlier error) error {
+	switch format := s.format(); {
+	case format == 0:
+		return errFormatUnknown
+	case format < 8:
+		return earlier
+	}
+	return nil
 }
 
 // servingSection may take a second, so it is given only by name.

@@ -37,9 +37,9 @@ func (c *conn) resolveScript(spec *command.Spec, args [][]byte) (*command.Spec, 
 	if args[0], args[1] = evalName, c.user.Keys.Of(c.user.Name).Bind(s.Packed); s.NoWrites || spec.Flags&command.Write == 0 {
 		args[0] = evalReadOnlyName
 	} else if c.user.NoErase && c.server.format() < 8 { // A home of v0.8.0 lets a script erase by a name that it assembles.
-		return spec, refusalf("NOPERM User %s has erase = false, so its scripts cannot write until homestead finish-upgrade", c.user.Name)
+		err = c.server.needFormat8(refusalf("NOPERM User %s has erase = false, so its scripts cannot write until homestead finish-upgrade", c.user.Name))
 	}
-	return command.Lookup(args[0]), nil
+	return command.Lookup(args[0]), err
 }
 
 func (c *conn) scriptNamed(sha []byte) (*script.Script, error) {

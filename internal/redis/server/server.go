@@ -98,7 +98,7 @@ type Options struct {
 	Closed string
 	// Regions is nil if the cluster has just those that it was founded with.
 	Regions Regions
-	// Format, unless nil, returns the version that the cluster writes in.
+	// Format, unless nil, returns the version that the cluster writes in, or zero until the process has heard of one.
 	Format func() wire.Version
 	// TokenKey signs session tokens. The whole cluster shares it.
 	TokenKey []byte
