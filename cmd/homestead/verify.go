@@ -59,6 +59,7 @@ func newVerifyCommand() *cobra.Command {
 	var load verifyLoad
 	var dir string
 	var faults []string
+	var splits uint8
 	cmd := &cobra.Command{
 		Use:   "verify",
 		Short: "Check the promises against what clients see while faults run",
@@ -71,7 +72,7 @@ that cluster's nodes, and leaves its own keys behind.
 The faults are: ` + strings.Join(verify.FaultNames(), ", ") + ".",
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			options := verify.Options{Duration: load.duration(), Seed: load.seed, Faults: faults, Log: cmd.ErrOrStderr()}
+			options := verify.Options{Duration: load.duration(), Seed: load.seed, Faults: faults, Splits: int(splits), Log: cmd.ErrOrStderr()}
 			switch {
 			case slices.Equal(faults, []string{"all"}):
 				options.Faults = verify.FaultNames()
@@ -95,6 +96,7 @@ The faults are: ` + strings.Join(verify.FaultNames(), ", ") + ".",
 	load.bind(cmd)
 	cmd.Flags().StringVar(&dir, "dir", "", "the folder of a running dev cluster (default a temporary one)")
 	cmd.Flags().StringSliceVar(&faults, "faults", []string{"all"}, "all, none, or a list of faults")
+	cmd.Flags().Uint8Var(&splits, "splits", 0, "how often to double the shards meanwhile, which cannot be undone")
 	cmd.AddCommand(newVerifyRecordCommand(), newVerifyCheckCommand())
 	return cmd
 }

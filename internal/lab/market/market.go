@@ -1,5 +1,5 @@
-// Package market is a workload that checks sends and feeds, for the simulation and for verify. Accounts pay each
-// other by HS.SEND, and both sides list each transfer. Consumers rebuild all of that from a feed.
+// Package market is a workload that checks sends, feeds, pub/sub and fields' expiry, for the simulation and for verify.
+// Accounts pay each other by HS.SEND, and both sides list each transfer. Consumers rebuild all of that from a feed.
 package market
 
 import (

@@ -13,10 +13,10 @@ import (
 	"github.com/homestead-db/homestead/internal/core/published"
 	"github.com/homestead-db/homestead/internal/data/command"
 	events "github.com/homestead-db/homestead/internal/data/event"
+	"github.com/homestead-db/homestead/internal/lab/market"
 )
 
-// A station publishes on one channel from any process, and has listeners at any. Each message is the number of its
-// attempt, and its transaction also appends that to a list. So the list is what every listener must hear a part of.
+// A station publishes on one channel from any process, and has listeners at any. See market.Announce.
 type station struct {
 	*world
 	channel   string
@@ -26,11 +26,9 @@ type station struct {
 }
 
 type listener struct {
+	market.Subscription
 	via     *process
-	heard   []int
 	heardAt time.Duration
-	// All from the attempt numbered first were made after it had begun.
-	first   int
 	failure error
 }
 
@@ -65,13 +63,18 @@ func (s *station) request(kind call.Kind, commands ...[]string) call.Request {
 
 func (s *station) anyProcess() *process { return s.processes[s.random.IntN(len(s.processes))] }
 
+// move turns a request into one that moves the partition.
+func (s *station) move(r *call.Request) {
+	r.Kind, r.Region, r.Program = call.Move, s.anyProcess().node.Region, command.Program{}
+}
+
 // publish makes one attempt in five abort, and now and then moves the channel.
 func (s *station) publish(via *process) {
 	s.attempts++
 	n := strconv.Itoa(s.attempts)
-	r := s.request(call.Write, []string{"publish", s.channel, n}, []string{"rpush", s.channel, n}, []string{"hs.require", s.channel, pick(s.random, "exists", "exists", "exists", "exists", "missing")})
+	r := s.request(call.Write, market.Announce("publish", s.channel, s.attempts, s.random.IntN(5) == 4)...)
 	if s.chance(0.03) {
-		r.Kind, r.Region, r.Program = call.Move, s.anyProcess().node.Region, command.Program{}
+		s.move(&r)
 	}
 	s.call(via, r, func(*call.Result) {})
 	if s.chance(0.3) { // for filters to pass over, if it is in the same shard
@@ -110,8 +113,8 @@ func (s *station) listen(via *process) *listener {
 			} else if err := reader.Take(result, life.shape.Map(), s.now, func(m *events.Message) { s.hear(l, m) }); err != nil {
 				again(err)
 			} else {
-				if l.first == 0 && reader.Begun() {
-					l.first = s.attempts + 1
+				if l.First == 0 && reader.Begun() {
+					l.First = s.attempts + 1
 				}
 				s.after(pick(s.random, microsecond, microsecond, 20*millisecond), ask)
 			}
@@ -126,7 +129,7 @@ func (s *station) hear(l *listener, m *events.Message) {
 		return
 	}
 	n, _ := strconv.Atoi(string(m.Text))
-	if l.heard, l.heardAt = append(l.heard, n), s.now; s.chance(0.1) {
+	if l.Heard, l.heardAt = append(l.Heard, n), s.now; s.chance(0.1) {
 		s.call(l.via, s.request(call.Read, []string{"lpos", s.channel, string(m.Text)}), func(result *call.Result) {
 			s.expect(string(result.Reply) != "*1\r\n$-1\r\n", "%s heard %d, and then could not read its write", l.via.node.Name, n)
 		})
@@ -143,49 +146,49 @@ func (s *station) check() (heard int) {
 		reply, err = s.askAny(call.StrongRead, s.channel, "LRANGE", s.channel, "0", "-1")
 		return errorText(err)
 	})
-	var all []int
-	for v := range reply.Elements() {
-		n, _ := strconv.Atoi(string(v.Bytes))
-		all = append(all, n)
-	}
 	for _, l := range s.listeners {
-		from := len(all)
-		if heard += len(l.heard); len(l.heard) > 0 {
-			from = slices.Index(all, l.heard[0])
-			s.expect(from >= 0 && slices.Equal(l.heard, all[from:min(from+len(l.heard), len(all))]), "%s heard %v of %v", l.via.node.Name, l.heard, all)
-		}
-		missed := slices.ContainsFunc(all[:from], func(n int) bool { return l.first > 0 && n >= l.first }) && (len(l.heard) > 0 || l.failure == nil)
-		s.expect(!missed, "%s began before %d, and heard %v of %v", l.via.node.Name, l.first, l.heard, all)
-		s.expect(l.failure != nil || from+len(l.heard) == len(all), "%s still listens, and heard only %v of %v", l.via.node.Name, l.heard, all)
+		behind, err := l.Check(market.Announced(reply))
+		s.expect(err == nil, "%s %v", l.via.node.Name, err)
+		s.expect(!behind || l.failure != nil, "%s still listens, and heard only %v of %v", l.via.node.Name, l.Heard, market.Announced(reply))
+		heard += len(l.Heard)
 	}
 	return heard
 }
 
-func TestMessagesComeInOrderOrTheirListenerFails(t *testing.T) {
-	t.Parallel()
-	eachSeed(t, 8, func(seed uint64) error {
+// eachTroubledSeed gives a script settled worlds, and their troubles: faults, and in one of four a split. Those end with the world settled again.
+func eachTroubledSeed(t *testing.T, seeds uint64, script func(w *world, seed uint64, troubles func())) {
+	eachSeed(t, seeds, func(seed uint64) error {
 		random := newRandom(seed)
 		l, draw := randomLayout(random), drawTorment
 		if seed%4 == 0 {
 			l.regions, draw = min(l.regions, 3), drawSplitting
 		}
-		script := draw(random, &l)
+		faults := draw(random, &l)
 		w := newWorld(random, l, flaggedTrace())
 		return w.attempt(func() {
 			w.await(recoveryTime, w.unsettled)
-			s := &station{world: w, channel: fmt.Sprint("news", seed)}
-			for range 6 {
-				s.listen(s.anyProcess())
-			}
-			s.keepPublishing()
-			w.run(second)
-			script(w)
-			w.endFaults()
-			w.await(recoveryTime, w.unsettled)
-			w.run(second)
-			w.expect(s.check() > 0, "nothing was heard")
+			script(w, seed, func() {
+				w.run(second)
+				faults(w)
+				w.endFaults()
+				w.await(recoveryTime, w.unsettled)
+				w.run(second)
+			})
 			w.conclude()
 		})
+	})
+}
+
+func TestMessagesComeInOrderOrTheirListenerFails(t *testing.T) {
+	t.Parallel()
+	eachTroubledSeed(t, 8, func(w *world, seed uint64, troubles func()) {
+		s := &station{world: w, channel: fmt.Sprint("news", seed)}
+		for range 6 {
+			s.listen(s.anyProcess())
+		}
+		s.keepPublishing()
+		troubles()
+		w.expect(s.check() > 0, "nothing was heard")
 	})
 }
 
@@ -204,7 +207,7 @@ func TestListenersOutliveALeaderAndAHomeAndHearAtOnce(t *testing.T) {
 					s.call(w.gateway(usWest), s.request(call.Write, []string{"publish", s.channel, n}, []string{"rpush", s.channel, n}), func(*call.Result) {})
 					w.run(310 * millisecond)
 					// A write waits for 60 ms there, and eu-north is 90 ms away.
-					w.expect(len(far.heard) == i+1 && near.heardAt-began < 90*millisecond && far.heardAt-began < 150*millisecond, "they heard after %v and %v", near.heardAt-began, far.heardAt-began)
+					w.expect(len(far.Heard) == i+1 && near.heardAt-began < 90*millisecond && far.heardAt-began < 150*millisecond, "they heard after %v and %v", near.heardAt-began, far.heardAt-began)
 				}
 
 				s.keepPublishing()

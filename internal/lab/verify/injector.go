@@ -1,11 +1,15 @@
 package verify
 
 import (
+	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"os/exec"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/homestead-db/homestead/internal/lab/history"
@@ -26,6 +30,8 @@ type injector struct {
 	log      func(format string, args ...any)
 	// felt says, of each kind that was drawn, whether it has demonstrably taken effect.
 	felt map[string]bool
+	// shards is the number that the last split leads to, or zero before the first.
+	shards int
 }
 
 // run goes through all kinds, in a new order each time, until a deadline. It
@@ -64,6 +70,38 @@ func (in *injector) confirm(ctx context.Context) error {
 		}
 	}
 	return errors.Join(idle...)
+}
+
+// split waits for the end of any split that it has ordered, and may then order another. That restarts each node, and perhaps each gateway.
+func (in *injector) split(ctx context.Context, binary string, again bool) error {
+	order := func(flags ...string) error {
+		ctx, cancel := context.WithTimeout(ctx, 5*recoveryTimeout)
+		defer cancel()
+		words := append([]string{"shards", "split", "--addr", in.cluster.Nodes[0].Addr}, flags...)
+		if said, err := exec.CommandContext(ctx, binary, words...).CombinedOutput(); err != nil {
+			return fmt.Errorf("splitting the shards: %w: %s", err, said)
+		}
+		return nil
+	}
+	if in.shards > 0 {
+		if err := order("--to", strconv.Itoa(in.shards)); err != nil {
+			return err
+		}
+	}
+	if !again {
+		return nil
+	}
+	var shards struct{ Shards int }
+	reply, err := in.target.call(in.target.Endpoints[0], "HS.ADMIN", "SHARDS")
+	if err = cmp.Or(err, json.Unmarshal(reply.Bytes, &shards)); err != nil {
+		return err
+	}
+	in.shards = 2 * shards.Shards
+	in.log("split into %d shards", in.shards)
+	begun := in.now()
+	err = order("--to", strconv.Itoa(in.shards), "--no-wait")
+	in.recordFault(history.Fault{Name: "restarts for a split", Start: begun, End: in.now(), Down: names(in.target.Endpoints)})
+	return err
 }
 
 // withCompanion sometimes draws a second kind, to go on top of the first.

@@ -1,9 +1,11 @@
 package verify
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -13,7 +15,7 @@ import (
 	"github.com/homestead-db/homestead/internal/lab/market"
 )
 
-// Sends and feeds are checked outside the history, by package market.
+// Sends, feeds, pub/sub and fields' expiry are checked outside the history, by package market.
 
 const marketAccounts, marketStreams, traders = 12, 2, 3
 
@@ -21,7 +23,7 @@ const marketAccounts, marketStreams, traders = 12, 2, 3
 type trade struct {
 	*recorder
 	*market.Market
-	mu        sync.Mutex // for the market and its consumers
+	mu        sync.Mutex // for the market, its consumers, stocks and subscribers
 	consumers []*market.Consumer
 	broken    error
 }
@@ -30,7 +32,7 @@ type trade struct {
 func (r *recorder) trade(ctx context.Context, name string, seed uint64, during func() error) error {
 	t, clerk := &trade{recorder: r, Market: market.New(name, r.regions, marketAccounts, marketStreams)}, r.newClient(seed, 1<<32)
 	defer clerk.close()
-	if _, err := clerk.insist(ctx, t.CreateFeed()...); err != nil && (strings.Contains(err.Error(), "upgrade") || strings.Contains(err.Error(), "unknown command")) {
+	if _, err := clerk.insist(ctx, t.CreateFeed()...); lacksFeature(err) {
 		return during()
 	} else if err != nil {
 		return err
@@ -45,16 +47,55 @@ func (r *recorder) trade(ctx context.Context, name string, seed uint64, during f
 	for i := range uint64(traders) {
 		trading.Go(func() { t.pay(open, r.newClient(seed, 3<<32+i)) })
 	}
+	stocks, channels := []*market.Stock{{Partition: name + "-a"}, {Partition: name + "-b"}}, newChannels(name)
+	if _, err := clerk.insist(ctx, "HTTL", name, "FIELDS", "1", "any"); lacksFeature(err) {
+		stocks, channels = nil, nil
+	}
+	number := uint64(4 << 32)
+	start := func(group *sync.WaitGroup, habit func(*client)) {
+		number++
+		c := r.newClient(seed, number)
+		group.Go(func() { habit(c) })
+	}
+	for _, stock := range slices.Repeat(stocks, 2) {
+		start(&trading, func(c *client) { t.keepStock(open, c, stock) })
+	}
+	for _, ch := range slices.Repeat(channels, 2) {
+		start(&trading, func(c *client) { t.announce(open, c, ch) })
+	}
+	for _, ch := range channels {
+		for _, region := range r.regions {
+			start(&consuming, func(c *client) { t.subscribe(reading, c, ch, region, false) })
+			start(&trading, func(c *client) { t.subscribe(open, c, ch, region, true) })
+		}
+	}
 	err := during()
 	closeMarket()
 	if trading.Wait(); err == nil {
-		err = t.check(ctx, clerk)
+		for _, ch := range channels {
+			err = errors.Join(err, t.checkChannel(ctx, clerk, ch))
+		}
+		if err = errors.Join(err, t.check(ctx, clerk)); stocks != nil {
+			err = errors.Join(err, checkStocks(stocks))
+		}
 	}
 	stopReading()
 	if consuming.Wait(); err == nil { // or else the feed stays, to be looked into
 		_, err = clerk.insist(ctx, "HS.FEED", "DROP", name)
 	}
 	return err
+}
+
+// lacksFeature reports whether a command has failed for the cluster's release or format.
+func lacksFeature(err error) bool {
+	return err != nil && (strings.Contains(err.Error(), "upgrade") || strings.Contains(err.Error(), "unknown command"))
+}
+
+// judge runs a step under the lock, and keeps the first error of any.
+func (t *trade) judge(step func() error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.broken = cmp.Or(t.broken, step())
 }
 
 // ask reports false if the command may or may not have run, or might if it were sent again.
@@ -94,6 +135,22 @@ func atomically(key string, options []string, commands ...[]string) []string {
 	return words
 }
 
+// resultsOf returns the commands' part of an HS.DO's reply, or the error.
+func resultsOf(reply resp.Value) resp.Value {
+	if reply.IsError() {
+		return reply
+	}
+	reply.Next()
+	return reply.Next()
+}
+
+// readAtHome insists on a strong read.
+func (c *client) readAtHome(ctx context.Context, words ...string) (resp.Value, error) {
+	reply, err := c.insist(ctx, atomically(words[1], []string{"READ", "strong"}, words)...)
+	results := resultsOf(reply)
+	return results.Next(), err
+}
+
 // pay makes transfers from all regions, so the accounts travel.
 func (t *trade) pay(ctx context.Context, c *client) {
 	defer c.close()
@@ -129,12 +186,7 @@ func (t *trade) consume(ctx context.Context, c *client, consumer *market.Consume
 
 func (t *trade) check(ctx context.Context, c *client) (broken error) {
 	lacking := await(ctx, recoveryTimeout, func() error {
-		books, err := t.Read(func(words ...string) (resp.Value, error) {
-			reply, err := c.insist(ctx, atomically(words[1], []string{"READ", "strong"}, words)...)
-			reply.Next()
-			results := reply.Next()
-			return results.Next(), err
-		})
+		books, err := t.Read(func(words ...string) (resp.Value, error) { return c.readAtHome(ctx, words...) })
 		t.mu.Lock()
 		defer t.mu.Unlock()
 		if broken = errors.Join(err, t.broken); broken != nil {

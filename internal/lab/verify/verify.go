@@ -23,7 +23,9 @@ type Options struct {
 	Seed     uint64
 	// Faults names the kinds to inject, from FaultNames. It may be empty.
 	Faults []string
-	// Binary runs a gateway in each region, which clients use alongside the nodes.
+	// Splits is how often the shards are doubled, at even intervals. Faults go on while the new ones are filled.
+	Splits int
+	// Binary runs those orders, and a gateway in each region, which clients use alongside the nodes.
 	Binary string
 	Check  history.Options
 	// Log is told of each fault.
@@ -69,10 +71,18 @@ func Run(ctx context.Context, cluster *Cluster, options Options) (*history.Histo
 	}
 	torment := func() error {
 		deadline := start.Add(options.Duration)
-		if err := in.run(ctx, deadline); err != nil {
-			return err
+		for left := options.Splits; left >= 0; left-- {
+			until := time.Now().Add(time.Until(deadline) / time.Duration(left+1))
+			if err := in.run(ctx, until); err != nil {
+				return err
+			}
+			sleep(ctx, time.Until(until))
+			began := time.Now()
+			if err := in.split(ctx, options.Binary, left > 0); err != nil {
+				return err
+			}
+			deadline = deadline.Add(time.Since(began))
 		}
-		sleep(ctx, time.Until(deadline))
 		return in.confirm(ctx)
 	}
 	problem := in.trade(ctx, "market-"+name, options.Seed, func() error { return in.recordWhile(ctx, options.Seed, torment) })
