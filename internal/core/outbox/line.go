@@ -1,13 +1,13 @@
 package outbox
 
 import (
-	"bytes"
 	"maps"
 	"slices"
 	"time"
 
 	"github.com/homestead-db/homestead/internal/base/partition"
 	"github.com/homestead-db/homestead/internal/data/event"
+	"github.com/homestead-db/homestead/internal/data/sends"
 )
 
 // A line has the sends for some receivers. The courier holds as many as it has room for, and leaves the rest in the store.
@@ -95,9 +95,9 @@ func (c *courier) rejoin(l *line) {
 }
 
 // hear takes an event about sends, as its entry is applied.
-func (c *courier) hear(e *event.Event) {
-	var s event.Send
-	if e.Kind == event.Restored || event.Decode(bytes.Clone(e.Body), &s) != nil {
+func (c *courier) hear(e *event.Event, posted *sends.Posted) {
+	s, found := posted.Send(e.Body)
+	if e.Kind == event.Restored || !found {
 		c.awaitRestore()
 		return
 	}

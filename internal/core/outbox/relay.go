@@ -23,6 +23,7 @@ import (
 	"github.com/homestead-db/homestead/internal/core/stream"
 	"github.com/homestead-db/homestead/internal/data/event"
 	"github.com/homestead-db/homestead/internal/data/feeds"
+	"github.com/homestead-db/homestead/internal/data/sends"
 	"github.com/homestead-db/homestead/internal/storage/store"
 )
 
@@ -139,21 +140,21 @@ func (r *Relay) Reset() {
 	r.mover.Stop()
 }
 
-// Applied follows each entry.
-func (r *Relay) Applied(id lane.ID, position lane.Position, date time.Duration, events []byte) {
+// Applied follows each entry, and keeps nothing of its effects.
+func (r *Relay) Applied(id lane.ID, position lane.Position, date time.Duration, events, effects []byte) {
 	if r.horizon = max(r.horizon, date); len(events) > 0 {
-		r.take(id, position, events)
+		r.take(id, position, events, &sends.Posted{Effects: effects})
 	}
 }
 
-func (r *Relay) take(id lane.ID, position lane.Position, events []byte) {
+func (r *Relay) take(id lane.ID, position lane.Position, events []byte, posted *sends.Posted) {
 	for e := range event.All(events) {
 		switch e.Kind {
 		case event.Changed, event.Erased:
 			r.changed[id] = position
 		case event.Sent, event.Restored:
 			if r.noteSend(); r.courier != nil {
-				r.courier.hear(e)
+				r.courier.hear(e, posted)
 			}
 		case event.Backlogged:
 			r.backlogs.hear(e, r.env.Now())

@@ -1,14 +1,17 @@
 package command
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"math"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/data/engine"
 	"github.com/homestead-db/homestead/internal/data/event"
 	"github.com/homestead-db/homestead/internal/data/layout"
@@ -344,6 +347,26 @@ func TestAFailureThatCannotBeStoredWholeHoldsNoSendUp(t *testing.T) {
 			t.Errorf("after %q, the failure is listed as %s", c.mistake, listing)
 		} else if strings.HasPrefix(c.listed, key) {
 			sender.check("xlen "+string(listing[len(listing)-1]), ":1")
+		}
+	}
+}
+
+func TestASendIsLoggedOnce(t *testing.T) {
+	for format, copies := range map[wire.Version]int{7: 2, 8: 1} {
+		h, value := newHome(t), strings.Repeat("v", 1000)
+		h.env.Format = format
+		h.expect(program(Atomic, "hs.send set {a} "+value+"; hs.send incr {b}"), "*2 +OK +OK")
+		if n := bytes.Count(h.effects, []byte(value)) + bytes.Count(h.runner.Events(), []byte(value)); n != copies {
+			t.Errorf("format %d logs a send %d times", format, n)
+		}
+		var heard []event.Send
+		posted := sends.Posted{Effects: h.effects}
+		for e := range event.All(h.runner.Events()) {
+			s, _ := posted.Send(e.Body)
+			heard = append(heard, s)
+		}
+		if clear(h.effects); !reflect.DeepEqual(heard, h.outbox()) {
+			t.Errorf("in format %d, a relay hears %.200v", format, heard)
 		}
 	}
 }

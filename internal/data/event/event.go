@@ -23,7 +23,7 @@ const (
 	Changed Kind = iota
 	// Erased has the name of a partition, whose values must leave the feeds.
 	Erased
-	// Sent has a Send that its sender has stored.
+	// Sent has a Send that its sender has stored. Since format 8 that lacks its Command, which the effects have.
 	Sent
 	// Restored has nothing. A restore has stored some sends.
 	Restored

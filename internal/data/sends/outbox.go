@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/data/engine"
 	"github.com/homestead-db/homestead/internal/data/event"
 	"github.com/homestead-db/homestead/internal/data/layout"
@@ -34,7 +35,38 @@ func Post(tx *engine.Tx, to []byte, args [][]byte) {
 	s := event.Send{From: tx.Env.Partition, To: to, Number: AdvanceCounter(tx), AtMillis: tx.ChangeTime(), Command: args}
 	encoded := event.Encode(&s)
 	tx.Put(store.Members, OutboxKey(tx, s.Number), encoded)
+	if tx.Env.Format >= loggedOnceSince {
+		s.Command = nil
+		encoded = event.Encode(&s)
+	}
 	tx.Emit(event.Sent, encoded)
+}
+
+// loggedOnceSince is the format from which a send's command is only in its entry's effects, and not in its event too.
+const loggedOnceSince wire.Version = 8
+
+// Posted finds the sends that one entry's events tell of.
+type Posted struct {
+	Effects []byte
+	// outboxes has what those put there, by key, once that has been needed.
+	outboxes map[string][]byte
+}
+
+// Send returns a copy of the one that an event.Sent has or stands for.
+func (p *Posted) Send(body []byte) (s event.Send, found bool) {
+	if event.Decode(body, &s) == nil && len(s.Command) == 0 {
+		if p.outboxes == nil {
+			p.outboxes = map[string][]byte{}
+			for w := range store.Writes(p.Effects) {
+				if w.Put && w.Space == store.Members && bytes.HasPrefix(w.Key, []byte(layout.OutboxPrefix)) {
+					p.outboxes[string(w.Key)] = w.Value
+				}
+			}
+		}
+		body = p.outboxes[string(outboxKeyIn(make([]byte, 0, 64), s.From, s.Number))]
+	}
+	found = len(body) > 0 && event.Decode(bytes.Clone(body), &s) == nil
+	return s, found
 }
 
 // AdvanceCounter is called for each send that the partition makes or runs. So a restore can tell whether any came after its moment.
@@ -47,11 +79,17 @@ func AdvanceCounter(tx *engine.Tx) uint64 {
 	return next
 }
 
-// OutboxKey and receivedKey are valid until the next use of r.key.
+// OutboxKey and receivedKey are valid until the next use of KeyBuffer.
 func OutboxKey(tx *engine.Tx, number uint64) []byte {
-	tx.KeyBuffer = append(binary.BigEndian.AppendUint64(layout.AppendID(tx.KeyBuffer[:0], 0), number), tx.Env.Partition...)
-	copy(tx.KeyBuffer, layout.OutboxPrefix)
+	tx.KeyBuffer = outboxKeyIn(tx.KeyBuffer, tx.Env.Partition, number)
 	return tx.KeyBuffer
+}
+
+// outboxKeyIn overwrites a buffer.
+func outboxKeyIn(buffer, from []byte, number uint64) []byte {
+	buffer = append(binary.BigEndian.AppendUint64(layout.AppendID(buffer[:0], 0), number), from...)
+	copy(buffer, layout.OutboxPrefix)
+	return buffer
 }
 
 func receivedKey(tx *engine.Tx, from []byte) []byte {

@@ -10,6 +10,8 @@ The first attempt only spaced the repeats out, and backed off after timeouts. Th
 
 **Cost.** A delivery of over 4 KiB that is lost takes up to 2 s longer. A link on which one takes over half a second is not kept full.
 
-**What is left.** The sixty sends take about 80 s on a crowded host, though they are 12 s of one link, and a fifth of the other writes still fail. For the first 40 s, they share the links with 48 MB of log that the lagging region fetches. Visitors' writes fail even with `--control`, where only that log crosses, so no pacing of deliveries would save them. A delivery that ran but timed out is sent whole again. Clients' own writes of that size are still repeated. The last part of `TestABacklogOfSendsDrainsOverASlowLink` is expected to fail.
+**Each send was also logged twice,** in its entry's effects and again in the event that tells the relay. Since format 8 the event has no command, and the relay takes that from the effects. In one run of each, side by side on a crowded host, the sixty sends then took 42 s and not 60, and the links carried 50 MB and not 80. In the simulation's one seed, failed writes of visitors fell from 8% to none, but 8 MB still took 20 s.
+
+**What is left.** The sixty sends are only 12 s of one link, and on real TCP a fifth of the other writes still fail. Before that change they failed even with `--control`, where only the log crosses. In the simulation twelve channels each put 200 kB on two links at once, and about 30 of 72 deliveries time out. Only a window that they share would end that. A delivery that ran but timed out is sent whole again. Clients' own writes of that size are still repeated. The last part of `TestABacklogOfSendsDrainsOverASlowLink` is expected to fail.
 
 **Tests.** `TestABacklogOfSendsDrainsOverASlowLink` and `TestAFeedsBacklogDrainsOverASlowLink` in `internal/lab/sim`, those in `internal/core/forward/congestion_test.go`, and `events/send_backlog_collapses_a_link.py` and `events/feed_backlog_collapses_a_link.py`.
