@@ -8,9 +8,10 @@ import (
 // A plain read is a command that reads one key, whose record has been looked up already. It runs the
 // same handler as ever, but with no transaction, and so gives up on a value that is spread.
 
-// Plain reports whether the command, with so many words, can be a plain read of its first argument.
+// Plain reports whether the command, with so many words, can be a plain read of its first argument. It is
+// for the caller to heed Format8.
 func (s *Spec) Plain(words int) bool {
-	return s.Flags&^PerKey == ReadOnly && s.FirstKey == 1 && s.KeyCount == 0 && (s.LastKey == 1 || words == 2) && s.CheckArity(words)
+	return s.Flags&^(PerKey|Format8) == ReadOnly && s.FirstKey == 1 && s.KeyCount == 0 && (s.LastKey == 1 || words == 2) && s.CheckArity(words)
 }
 
 // RunPlain appends the reply of a command that is Plain, given what is stored under its key, or

@@ -28,9 +28,10 @@ func TestPlainReadsAgreeWithTransactions(t *testing.T) {
 	for i, write := range []string{
 		"SET {p}string 12", "SET {p}long " + long, "SET {p}spread " + long, "APPEND {p}spread 1", "SET {p}fleeting 1 PX 5000", "SET {p}overdue 1 PX 5",
 		"HSET {p}hash 0 1 1 2", "HSET {p}spreadhash 0 " + long, "SADD {p}set 0 1", "RPUSH {p}list 0 1", "ZADD {p}zset 0 0 1 1",
+		"HPEXPIRE {p}hash 5000 FIELDS 1 0",
 	} {
 		pending.Begin(&tx, slot)
-		runner.Run(&Program{Commands: [][][]byte{bytes.Fields([]byte(write))}}, &tx, engine.Env{NowMillis: 1, Seed: uint64(i)}, nil)
+		runner.Run(&Program{Commands: [][][]byte{bytes.Fields([]byte(write))}}, &tx, engine.Env{NowMillis: 1, Seed: uint64(i), Format: engine.DeadlinesSince}, nil)
 		if effects := pending.Commit(&tx, uint64(i+1), nil); tx.End() != nil || shard.Apply(effects) != nil {
 			t.Fatal(write)
 		}
@@ -45,7 +46,7 @@ func TestPlainReadsAgreeWithTransactions(t *testing.T) {
 			t.Fatalf("%s is not known", key)
 		}
 		for _, spec := range All() {
-			for _, rest := range []string{"", "0", "0 -1", "-inf +inf withscores", "- +", "x y z w"} {
+			for _, rest := range []string{"", "0", "0 -1", "-inf +inf withscores", "- +", "x y z w", "fields 2 0 1"} {
 				args := append([][]byte{[]byte(spec.Name), key}, bytes.Fields([]byte(rest))...)
 				for _, resp3 := range []bool{false, true} {
 					if !spec.Plain(len(args)) {

@@ -145,7 +145,8 @@ func (c *conn) expect(r *request) (settings bool) {
 	}
 	name := partition.Of(args[1])
 	r.key = call.Lookup{Stream: c.stream(), Key: args[1], Partition: name, Slot: partition.Slot(name), NoMove: c.noMove || o.kind == call.BoundedRead}
-	if alone && spec.Plain(len(args)) && c.tx == nil && !c.queue.holds(r.key.Slot) && (!inDo || c.openSession(r, o.token)) {
+	available := spec.Flags&command.Format8 == 0 || c.server.format() >= 8
+	if alone && available && spec.Plain(len(args)) && c.tx == nil && !c.queue.holds(r.key.Slot) && (!inDo || c.openSession(r, o.token)) {
 		r.spec, r.command, r.key.Plain = spec, args, true
 		c.askLeader(r)
 	}

@@ -314,6 +314,7 @@ func TestScanCrossesShardsAndSeesEarlierWrites(t *testing.T) {
 func TestCommandsOfFormat8WaitForIt(t *testing.T) {
 	t.Parallel()
 	startRig(t, func(o *Options, _ *limits) { o.Format = func() wire.Version { return 7 } }).dial().play(`HSET h f v -> 1
+		HTTL h FIELDS 1 f -> -ERR this needs format 8…
 		HGETDEL h FIELDS 1 f -> -ERR this needs format 8…
 		HS.DO {u} RUN 7 HS.SEND HEXPIRE h 5 FIELDS 1 f -> -ERR this needs format 8…`)
 }
