@@ -13,8 +13,8 @@ import (
 	"github.com/homestead-db/homestead/internal/storage/store"
 )
 
-func newUpgradedHome(t *testing.T) *home {
-	h := newHome(t)
+func newUpgradedHome(tb testing.TB) *home {
+	h := newHome(tb)
 	h.env.Format = wire.Newest
 	return h
 }
@@ -35,11 +35,16 @@ func (h *home) exported() map[string]int64 {
 
 // The model is a map. The hash is renamed, copied, dumped and restored from a backup on the way.
 func TestFieldsExpireAsAModelSays(t *testing.T) {
-	for seed := range uint64(8) {
+	for seed := range uint64(12) {
 		h, random, model := newUpgradedHome(t), rand.New(rand.NewPCG(seed, 0)), map[string]int64{}
 		for i := range int(seed%2) * 200 { // which spreads it
 			h.do(fmt.Sprint("hset {p}h m", i, " v"))
 			model[fmt.Sprint("m", i)] = 0
+		}
+		for i := range max(int(seed)-7, 0) * 140 { // which takes from two to eight pages of deadlines
+			name, left := fmt.Sprint("m", i), 1+random.Int64N(int64(seed-7)*5000)
+			h.do(fmt.Sprint("hsetex {p}h px ", left, " fields 1 ", name, " v"))
+			model[name] = h.env.NowMillis + left
 		}
 		for step := range 600 {
 			name, left := fmt.Sprint("m", random.IntN(6+int(seed%2)*200)), 1+random.Int64N(300)
@@ -80,6 +85,9 @@ func TestFieldsExpireAsAModelSays(t *testing.T) {
 			maps.DeleteFunc(model, func(_ string, at int64) bool { return at != 0 && at < h.env.NowMillis })
 			if got := h.exported(); !maps.Equal(got, model) {
 				t.Fatalf("seed %d, step %d: an export has %v, want %v", seed, step, got, model)
+			}
+			if reply, report := h.read(program(Single, "hpexpiretime {p}h fields 1 "+name)); !report.Overdue && model[name] != 0 && string(reply) != fmt.Sprintf("*1\r\n:%d\r\n", model[name]) {
+				t.Fatalf("seed %d, step %d: %s expires at %q, want %d", seed, step, name, reply, model[name])
 			}
 			reply, report := h.read(program(Single, "hlen {p}h"))
 			if !report.Overdue && h.parse(reply).Int != int64(len(model)) {
@@ -129,6 +137,56 @@ func TestTheMostFieldsExpireInOneWrite(t *testing.T) {
 	}
 	h.env.Brevity = engine.Brevity{}
 	h.check("hlen {p}h", ":20000")
+}
+
+// newTimedHash has a hash whose fields all expire, a millisecond apart.
+func newTimedHash(tb testing.TB, fields int) *home {
+	h := newUpgradedHome(tb)
+	for i := range fields {
+		h.check(fmt.Sprint("hsetex {p}h px ", 1000+i, " fields 1 field:", i, " v"), ":1")
+	}
+	return h
+}
+
+func TestAFewOfManyDeadlinesTakeOnlyABriefRun(t *testing.T) {
+	h := newTimedHash(t, engine.MaxExpiringFields)
+	for range 2000 {
+		h.check("hget {p}h "+string(h.do("hrandfield {p}h").Bytes), "$1 v")
+	}
+	if reply := h.do("hrandfield {p}h -2000 withvalues").String(); strings.Count(reply, "v") != 2000 {
+		t.Errorf("random fields are %.200s", reply)
+	}
+	h.env.Brevity, h.env.NowMillis = engine.Brief, h.env.NowMillis+1003
+	h.check("hlen {p}h", ":9997")
+	h.check("hpttl {p}h fields 2 field:2 field:9", "*2 :-2 :6")
+	h.check("hpexpire {p}h 5000 fields 1 field:9", "*1 :1")
+	h.check("hset {p}h field:10 w", ":0")
+	h.check("hpttl {p}h fields 2 field:9 field:10", "*2 :5000 :-1")
+	if size := len(h.recordOf("{p}h").Summary); size > 2<<10 {
+		t.Errorf("each write copies a summary of %d bytes", size)
+	}
+}
+
+func TestAHashWhoseDeadlinesHaveGoneKeepsNoPageOfThem(t *testing.T) {
+	h := newTimedHash(t, 600)
+	h.do("hset {p}h stays v")
+	h.env.NowMillis += 2000
+	if h.check("hlen {p}h", ":1"); h.stored(store.Members) != 1 || len(h.recordOf("{p}h").Summary) > 0 {
+		t.Errorf("one field has %d entries", h.stored(store.Members))
+	}
+}
+
+func BenchmarkDeadlines(b *testing.B) {
+	for _, fields := range []int{10, 1000, engine.MaxExpiringFields} {
+		h := newTimedHash(b, fields)
+		for _, text := range []string{"hpttl {p}h fields 1 field:#", "hpexpire {p}h 9# fields 1 field:#", "hincrby {p}h count 1"} {
+			b.Run(fmt.Sprint(fields, "/", strings.Fields(text)[0]), func(b *testing.B) {
+				h.measure(b, func(i int) *Program {
+					return program(Single, strings.Replace(strings.Replace(text, "9#", fmt.Sprint(90_000+i), 1), "#", fmt.Sprint(i%fields), 1))
+				})
+			})
+		}
+	}
 }
 
 func TestDeadlinesOfFieldsWaitForFormat8(t *testing.T) {

@@ -82,8 +82,12 @@ func copyKey(r *Runner, args [][]byte) error {
 	case source.Kind == layout.StringKind:
 		target.SetPayload(source.Text())
 	default:
-		target.Summary = source.Summary
-		target.Fill(source.Gather())
+		if target.Fill(source.Gather()); source.Kind == layout.StreamKind {
+			target.Summary = source.Summary
+		}
+		for name, deadline := range source.Deadlines {
+			target.SetDeadline(name, deadline)
+		}
 	}
 	return r.boolean(true)
 }

@@ -10,8 +10,8 @@ import (
 
 // This file keeps the deadlines of a hash's fields.
 //
-// They are in the record's summary: the soonest in eight bytes, and then a page of names and deadlines. So whatever
-// moves a record carries them, a hash without any is stored as ever, and one read shows whether a field is overdue.
+// The record's summary has the soonest, and leads to the rest: see deadlineGroups. So whatever moves a record
+// carries them, a hash without any is stored as ever, and one read shows whether a field is overdue.
 // Only the home deletes such a field, as it does a key. The limits let one write delete them all.
 const (
 	// MaxExpiringFields is how many of a hash's may have deadlines.
@@ -50,7 +50,7 @@ func (o *Object) SetDeadline(name []byte, deadline int64) {
 	o.retiming.deadlines[string(name)] = deadline
 }
 
-// LoadDeadlines finds those of some fields in one pass, for DeadlineOf. It must precede any change.
+// LoadDeadlines finds those of some fields, for DeadlineOf. It must precede any change.
 func (o *Object) LoadDeadlines(names [][]byte) {
 	if !o.HasDeadlines() {
 		return
@@ -58,10 +58,12 @@ func (o *Object) LoadDeadlines(names [][]byte) {
 	for _, name := range names {
 		o.SetDeadline(name, 0)
 	}
-	o.Tx.StepsLeft -= len(o.Summary) / stepBytes
-	for name, deadline := range o.Deadlines {
-		if _, named := o.retiming.deadlines[string(name)]; named {
-			o.retiming.deadlines[string(name)] = deadline
+	groups := o.deadlineGroups()
+	for group := range groups.split(o.retiming.names) {
+		for e := range groups.page(group).All {
+			if _, named := o.retiming.deadlines[string(e.Name)]; named {
+				o.retiming.deadlines[string(e.Name)] = deadlineIn(e)
+			}
 		}
 	}
 }
@@ -74,39 +76,51 @@ func (o *Object) DeadlineOf(name []byte) int64 {
 	return max(0, o.retiming.deadlines[string(name)])
 }
 
-// saveDeadlines rewrites the summary. A field keeps its place there, so that the record's patch is small.
+// Deadlines yields those that are stored.
+func (o *Object) Deadlines(yield func(name []byte, deadline int64) bool) {
+	if o.HasDeadlines() {
+		groups := o.deadlineGroups()
+		groups.upTo(math.MaxInt64, yield)
+	}
+}
+
+// saveDeadlines rewrites the groups of the fields that the command has named.
 func (o *Object) saveDeadlines() {
-	tx, changes, logged := o.Tx, o.retiming.deadlines, o.logsEdits()
-	summary := make(layout.Page, layout.SoonestBytes, len(o.Summary)+64)
-	soonest, fields, nameBytes := int64(math.MaxInt64), 0, 0
+	groups := o.deadlineGroups()
+	for group, names := range groups.split(o.retiming.names) {
+		old := groups.page(group)
+		groups.setPage(group, old, o.retimed(old, names))
+	}
+	if o.retiming = nil; groups.fields > MaxExpiringFields || groups.nameBytes > MaxExpiringBytes {
+		o.Tx.Refuse(errTooManyDeadlines)
+	} else {
+		groups.save()
+	}
+}
+
+// retimed returns a group's page with the new deadlines of some of its fields. Each keeps its place, so that the patch is small.
+func (o *Object) retimed(old layout.Page, names []string) layout.Page {
+	changes, logged, p := o.retiming.deadlines, o.logsEdits(), make(layout.Page, 0, len(old)+64)
 	keep := func(name []byte, before, deadline int64) {
 		if logged && deadline != before && deadline != fieldGone {
 			o.noteDeadline(name, deadline)
 		}
 		if deadline > 0 {
-			summary = summary.Append(layout.Entry{Name: name, Value: binary.AppendUvarint(tx.Digits[:0], uint64(deadline))})
-			soonest, fields, nameBytes = min(soonest, deadline), fields+1, nameBytes+len(name)
+			p = p.Append(layout.Entry{Name: name, Value: binary.AppendUvarint(o.Tx.Digits[:0], uint64(deadline))})
 		}
 	}
-	for name, before := range o.Deadlines {
-		deadline, changed := changes[string(name)]
-		if !changed {
-			deadline = before
+	for e := range old.All {
+		if deadline, changed := changes[string(e.Name)]; changed {
+			delete(changes, string(e.Name))
+			keep(e.Name, deadlineIn(e), deadline)
 		} else {
-			delete(changes, string(name))
+			p = p.Append(e)
 		}
-		keep(name, before, deadline)
 	}
-	for _, name := range o.retiming.names {
+	for _, name := range names {
 		keep([]byte(name), 0, changes[name])
 	}
-	binary.BigEndian.PutUint64(summary, uint64(soonest))
-	tx.StepsLeft -= len(summary) / stepBytes
-	if o.Summary, o.retiming = summary, nil; fields == 0 {
-		o.Summary = nil
-	} else if fields > MaxExpiringFields || nameBytes > MaxExpiringBytes {
-		tx.Refuse(errTooManyDeadlines)
-	}
+	return p
 }
 
 // deleteOverdueFields saves the hash without them, and reports whether it is left. That is not cut short by a limit
@@ -114,11 +128,11 @@ func (o *Object) saveDeadlines() {
 func (o *Object) deleteOverdueFields() (left bool) {
 	tx := o.Tx
 	var overdue [][]byte
-	for name, deadline := range o.Deadlines {
-		if deadline < tx.Earliest() {
-			overdue = append(overdue, name)
-		}
-	}
+	groups := o.deadlineGroups()
+	groups.upTo(tx.Earliest()-1, func(name []byte, _ int64) bool {
+		overdue = append(overdue, name)
+		return true
+	})
 	if len(overdue) >= o.Count {
 		o.removeAs("expired")
 		return false
@@ -134,7 +148,9 @@ func (o *Object) deleteOverdueFields() (left bool) {
 	for _, name := range overdue {
 		o.Delete(name)
 	}
-	o.save()
+	if o.save(); o.Due(tx.Earliest()) { // the summary is not that of its pages
+		tx.Refuse(ErrDamaged)
+	}
 	tx.ValueBuffer, tx.PutBytes = value, putBytes // which a full disk must not refuse
 	return true
 }

@@ -76,14 +76,14 @@ func (o *Object) savePages() {
 	}
 }
 
-// pageKey is valid until the next use of r.key.
+// pageKey is valid until the next use of KeyBuffer.
 func (o *Object) pageKey(number uint64) []byte {
 	o.Tx.KeyBuffer = binary.AppendUvarint(append(layout.AppendID(o.Tx.KeyBuffer[:0], o.ID), layout.PageTag), number)
 	return o.Tx.KeyBuffer
 }
 
 // compressed returns a feed's leaf as it is stored: a zero, which no row begins with, and then an S2 block. Its
-// entries repeat each other, and twelve replicas handle each byte. It is valid until the next use of r.value.
+// entries repeat each other, and twelve replicas handle each byte. It is valid until the next use of ValueBuffer.
 func (tx *Tx) compressed(p layout.Page) []byte {
 	tx.ValueBuffer = slices.Grow(append(tx.ValueBuffer[:0], 0), s2.MaxEncodedLen(len(p)))
 	return append(tx.ValueBuffer, s2.Encode(tx.ValueBuffer[1:cap(tx.ValueBuffer)], p)...)

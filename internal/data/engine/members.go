@@ -43,7 +43,7 @@ func (o *Object) Lookup(name []byte) (value []byte, ok bool) {
 // Put adds a member or replaces its value, and reports whether it is new.
 func (o *Object) Put(e layout.Entry) (added bool) { return o.PutKnown(e, false) }
 
-// PutKnown is put. It spends no step on looking for a member that is known to be absent.
+// PutKnown is Put. It spends no step on looking for a member that is known to be absent.
 func (o *Object) PutKnown(e layout.Entry, absent bool) (added bool) {
 	before := o.Count
 	switch {
@@ -128,7 +128,7 @@ func (o *Object) Fill(members []layout.Entry) {
 	o.spreadIfLarge()
 }
 
-// Encode returns entries as a page, valid until the next use of r.value.
+// Encode returns entries as a page, valid until the next use of ValueBuffer.
 func (tx *Tx) Encode(entries ...layout.Entry) layout.Page {
 	tx.ValueBuffer = tx.ValueBuffer[:0]
 	for _, e := range entries {
@@ -198,7 +198,7 @@ func (o *Object) Hash(name []byte) uint32 {
 	return uint32(d.Sum64())
 }
 
-// bucketKey is valid until the next use of r.key.
+// bucketKey is valid until the next use of KeyBuffer.
 func (o *Object) bucketKey(hash uint32) []byte {
 	generation, _ := o.Generations.At(hash)
 	o.Tx.KeyBuffer = o.appendBucketKey(o.Tx.KeyBuffer[:0], generation, uint64(hash))
@@ -213,7 +213,7 @@ func (o *Object) Buckets(from uint32, visit func(hash uint32, bucket layout.Page
 	}
 }
 
-// bucketsBetween is buckets within one generation, and reports whether it got to the end.
+// bucketsBetween is Buckets within one generation, and reports whether it got to the end.
 func (o *Object) bucketsBetween(from uint32, end uint64, visit func(hash uint32, bucket layout.Page) bool) bool {
 	tx := o.Tx
 	more := tx.Step()
@@ -315,7 +315,9 @@ func (o *Object) SpreadBytes(samples int64) int {
 			break
 		}
 	}
-	return int(float64(bytes) / float64(max(seen, 1)) * float64(o.treeCount()))
+	const deadlineBytes = 8 // with the two lengths
+	groups := o.deadlineGroups()
+	return int(float64(bytes)/float64(max(seen, 1))*float64(o.treeCount())) + groups.nameBytes + groups.fields*deadlineBytes
 }
 
 // Include adds a member to a set, and leaves one that has it unchanged.

@@ -11,7 +11,7 @@ import (
 	"github.com/homestead-db/homestead/internal/storage/store"
 )
 
-// OutcomeKey is valid until the next use of r.key.
+// OutcomeKey is valid until the next use of KeyBuffer.
 func (tx *Tx) OutcomeKey(id []byte) []byte {
 	tx.KeyBuffer = layout.AppendOutcomeKey(tx.KeyBuffer[:0], tx.Env.Partition, id)
 	return tx.KeyBuffer

@@ -39,7 +39,7 @@ func (o *Object) Pick() layout.Entry {
 // sampleBucket spares a collection of many segments a load for nearly each pick. It is the one
 // place where a reply depends on what is in memory, and not only on the data and the seed.
 func (o *Object) sampleBucket() (layout.Page, bool) {
-	if o.Count <= 4*FewMembers || !o.Tx.Step() {
+	if o.Count <= 4*FewMembers || o.hasGroups() || !o.Tx.Step() { // a page of deadlines would pass for a bucket
 		return nil, false
 	}
 	return o.Tx.Store.Sample(o.bucketKey(0)[:layout.IDBytes], o.Count, o.Tx.Draw)

@@ -22,7 +22,7 @@ func (tx *Tx) Emit(kind event.Kind, body []byte) {
 	tx.Touch(tx.Emitted)
 }
 
-// OwnKey returns that of one of the partition's own records. It is valid until the next use of r.key.
+// OwnKey returns that of one of the partition's own records. It is valid until the next use of KeyBuffer.
 func (tx *Tx) OwnKey(prefix string) []byte {
 	tx.KeyBuffer = append(append(tx.KeyBuffer[:0], prefix...), tx.Env.Partition...)
 	return tx.KeyBuffer

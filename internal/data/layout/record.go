@@ -11,8 +11,11 @@ import (
 	"github.com/homestead-db/homestead/internal/base/partition"
 )
 
-// SoonestBytes begin the summary of a hash whose fields have deadlines.
-const SoonestBytes = 8
+// The summary of a hash whose fields have deadlines begins with the soonest, in SoonestBytes. GroupedFlag is added to that if they are in pages.
+const (
+	SoonestBytes = 8
+	GroupedFlag  = 1 << 63
+)
 
 // HasDeadlines reports whether it is a hash with fields that expire.
 func (c *Record) HasDeadlines() bool { return len(c.Summary) > 0 && c.Kind == HashKind }
@@ -21,7 +24,7 @@ func (c *Record) HasDeadlines() bool { return len(c.Summary) > 0 && c.Kind == Ha
 func (c *Record) NextDeadline() int64 {
 	if !c.HasDeadlines() {
 		return c.Deadline
-	} else if soonest := int64(binary.BigEndian.Uint64(c.Summary)); c.Deadline == 0 || soonest < c.Deadline {
+	} else if soonest := int64(binary.BigEndian.Uint64(c.Summary) &^ GroupedFlag); c.Deadline == 0 || soonest < c.Deadline {
 		return soonest
 	}
 	return c.Deadline
@@ -31,16 +34,6 @@ func (c *Record) NextDeadline() int64 {
 func (c *Record) Due(nowMillis int64) bool {
 	next := c.NextDeadline()
 	return next != 0 && next < nowMillis
-}
-
-// Deadlines yields those that are stored.
-func (c *Record) Deadlines(yield func(name []byte, deadline int64) bool) {
-	if c.HasDeadlines() {
-		Page(c.Summary[SoonestBytes:]).All(func(e Entry) bool {
-			deadline, _ := cutUvarint(e.Value)
-			return yield(e.Name, int64(deadline))
-		})
-	}
 }
 
 // Generations says where a spread collection's buckets are.
@@ -81,7 +74,7 @@ const MaxValueBytes = 8 << 20
 //	History   hash, key                  record, if it has seldom changed: see staysHistory
 //	Members   id, 'b', hash(name)        a bucket of a hash, set or sorted set
 //	Members   id, 'c', generation, hash(name)    the same, after many have been deleted: see engine/generations.go
-//	Members   id, 'p', number            a tree page of a list, sorted set or stream, or a string's chunk
+//	Members   id, 'p', number            a tree page of a list, sorted set or stream, a string's chunk, or a group of a hash's deadlines
 //	Members   id 0, deadline, key        nothing: the index of expiring keys, each by its nextDeadline
 //	Members   id 0, 2^63, partition      the time of its last erasure
 //	Members   id 0, 2^63+1, partition    the ids of its collections that a restore is loading

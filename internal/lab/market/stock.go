@@ -12,7 +12,7 @@ import (
 
 const (
 	items = 6
-	// fillers are too many for a hash to be stored in one piece.
+	// fillers are too many for a hash, or its deadlines, to be stored in one piece.
 	fillers = 150
 	// expirySlack is what the manual allows a deadline, either way.
 	expirySlack = 2100 * time.Millisecond
@@ -52,20 +52,17 @@ func (s *Stock) Change(random *rand.Rand, id uint64, now time.Duration) [][]stri
 	case 5:
 		return [][]string{exists, {"HGETEX", held, "PXAT", due, "FIELDS", "1", item}, {"HSET", ledger, "due" + item, due}}
 	case 6:
-		return s.fill(random.IntN(2) == 0)
+		return s.fill(random.IntN(3))
 	}
 	return [][]string{{"HSETEX", held, "PXAT", due, "FIELDS", "1", item, name}, {"HSET", ledger, "name" + item, name, "due" + item, due}}
 }
 
-// fill adds or removes the fillers.
-func (s *Stock) fill(add bool) [][]string {
+// fill removes the fillers, adds them, or adds them with deadlines that never come.
+func (s *Stock) fill(way int) [][]string {
 	held, ledger := s.Keys()
-	words, count := []string{"HDEL", held}, 0
-	if add {
-		words[0], count = "HSET", fillers
-	}
+	words, count := [][]string{{"HDEL", held}, {"HSET", held}, {"HSETEX", held, "EX", "86400", "FIELDS", strconv.Itoa(fillers)}}[way], min(way, 1)*fillers
 	for i := range fillers {
-		if words = append(words, "filler"+strconv.Itoa(i)); add {
+		if words = append(words, "filler"+strconv.Itoa(i)); count > 0 {
 			words = append(words, "1")
 		}
 	}
