@@ -170,11 +170,11 @@ func (d *drain) search(limits resp.Limits) (bytes uint64) {
 	}
 }
 
-// mayBeEarlier reports whether a slot has come back to this node, and the connection has yet to wait for that turn. Its
-// requests may then have been sent before those at another node. Each waits for the other, until one is refused.
+// mayBeEarlier reports whether a slot has come back to this node. The connection's requests may then have been sent before
+// those at the node that had it in between. Each waits for the other, until that one's are refused.
 func (c *Conn) mayBeEarlier(slot topology.Slot) bool {
 	_, shard := c.node.shardLayout(slot)
-	return c.waited[c.node.Cluster.ShardOf(slot)].isBack(shard) && c.awaitsOthers(slot, shard.Turned, c.host.Now(), c.host.Traits())
+	return c.waited[c.node.Cluster.ShardOf(slot)].isBack(shard)
 }
 
 // Passed reports whether another node may have run requests that were sent after the one in hand. A nil Conn has had none.

@@ -257,42 +257,59 @@ func TestALeadThatComesStraightBackReordersNoWrite(t *testing.T) {
 	}, "MOVED for ioredis")
 }
 
+// pauseAmid has a client send a steady run of requests for many users, while each of six pauses moves a node's leads.
 // Two nodes may then each have requests that the other takes for earlier ones.
+func (w *world) pauseAmid(request func(key string, n int) string, served func(sentAt time.Duration)) {
+	c, keys := w.newClient("ioredis"), make([]string, 20*shards)
+	for i := range keys {
+		keys[i] = w.keyIn(i%shards, i/shards)
+	}
+	w.spawn(nil, func(t *task) {
+		for n := 0; ; n++ {
+			key, sentAt := keys[n%len(keys)], w.now
+			c.send(key, func(r reply) {
+				if r.text == "OK" {
+					served(sentAt)
+				}
+			}, request(key, n+1))
+			t.sleep(steadyGap)
+		}
+	})
+	w.callTime = 100 * step
+	for range 6 {
+		n := w.nodes[w.anyNode()]
+		n.pausedAt, n.resumeAt = w.now, w.now+450*step
+		w.run(300 * step)
+		w.moveLeadsFrom(n.Self)
+		w.after(w.upTo(time.Second), c.fetchMap)
+		w.run(350 * step)
+	}
+}
+
+const steadyGap = 5 * step
+
 func TestAClientGetsOverLeadsThatHaveMovedToAndFro(t *testing.T) {
 	sweep(t, func(w *world) {
-		c, sentAt, servedAt := w.newClient("ioredis"), map[int]time.Duration{}, map[int]time.Duration{}
-		keys := make([]string, 20*shards)
-		for i := range keys {
-			keys[i] = w.keyIn(i%shards, i/shards)
-		}
-		w.spawn(nil, func(t *task) {
-			for n := 0; ; n++ {
-				sentAt[n] = w.now
-				c.send(keys[n%len(keys)], func(r reply) {
-					if r.text == "OK" {
-						servedAt[n] = w.now
-					}
-				}, "GET "+keys[n%len(keys)])
-				t.sleep(5 * step)
-			}
-		})
-		w.callTime = 100 * step
-		for range 6 {
-			n := w.nodes[w.anyNode()]
-			n.pausedAt, n.resumeAt = w.now, w.now+450*step
-			w.run(300 * step)
-			w.moveLeadsFrom(n.Self)
-			w.after(w.upTo(time.Second), c.fetchMap)
-			w.run(350 * step)
-		}
-		calmAt := w.now + 3*time.Second
-		w.run(5 * time.Second)
-		for n := range len(sentAt) {
-			if at := sentAt[n]; at >= calmAt && at < calmAt+time.Second && servedAt[n] == 0 {
-				w.fail("a request of %v was not served", at-time.Hour)
-			}
+		served := map[time.Duration]int{} // by the second in which they were sent
+		w.pauseAmid(func(key string, _ int) string { return "GET " + key }, func(at time.Duration) { served[at.Truncate(time.Second)]++ })
+		calmAt := (w.now + 4*time.Second).Truncate(time.Second)
+		if w.run(5 * time.Second); served[calmAt] != int(time.Second/steadyGap) {
+			w.fail("only %d of a second's requests were served", served[calmAt])
 		}
 	}, "still waiting at another node")
+}
+
+// In these seeds, the write's connection has ended its wait for the shard, and is held up by another's.
+func TestAWriteThatWaitsAtAPrimaryThatHasReturnedKeepsItsPlace(t *testing.T) {
+	for _, seed := range []uint64{9, 39} {
+		w := play(seed, func(w *world) {
+			w.pauseAmid(func(key string, n int) string { return fmt.Sprint("SET ", key, " ", n) }, func(time.Duration) {})
+			w.run(5 * time.Second)
+		})
+		if w.failure != nil {
+			t.Errorf("seed %d, %v", seed, w.failure)
+		}
+	}
 }
 
 func TestLeadsThatMoveToAndFroReorderNoWrite(t *testing.T) {

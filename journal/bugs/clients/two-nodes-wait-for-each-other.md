@@ -10,6 +10,8 @@
 |---|---|---|
 | Requests are still refused or late, after the last move | For over 19 s in 29 seeds of 100 | For at most 2.0 s in 600 |
 
+On real nodes, a client is served again within some ten seconds of the last pause, and has refusals until then.
+
 **Cost.** If a lead moves on while its first node has a backlog of over 250 ms, the second node's requests for those slots are refused, where they used to wait.
 
 **Test.** `TestAClientGetsOverLeadsThatHaveMovedToAndFro`.
