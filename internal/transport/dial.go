@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
@@ -100,6 +101,14 @@ func (ch *channel) dialFailed(err error) {
 	}
 }
 
+var dialer = net.Dialer{Control: func(_, _ string, socket syscall.RawConn) error { return startUnpaced(socket) }}
+
+// startUnpaced chooses the congestion control of a socket that is yet to connect, or of all that it will accept. If the system's is BBR,
+// a connection that began with that would stay paced under any other, and a round's frame would leave in pieces, by a timer.
+func startUnpaced(socket syscall.RawConn) error {
+	return socket.Control(func(fd uintptr) { tolerateLoss(int(fd), false) })
+}
+
 // connect opens a TCP connection to any of a host's addresses. The kernel repeats a lost SYN
 // only after a second, so further attempts start meanwhile, and take the addresses in turn.
 func (t *Transport) connect(address string) (net.Conn, error) {
@@ -120,7 +129,7 @@ func (t *Transport) connect(address string) (net.Conn, error) {
 		next := candidates[0]
 		candidates = append(candidates[1:], next)
 		t.workers.Go(func() {
-			conn, err := new(net.Dialer).DialContext(ctx, "tcp", next)
+			conn, err := dialer.DialContext(ctx, "tcp", next)
 			select {
 			case outcomes <- outcome{conn, err, next}:
 			case <-decided:

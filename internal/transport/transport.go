@@ -20,6 +20,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/singleflight"
@@ -203,6 +204,11 @@ func New(o Options) *Transport {
 	t.registry.init(&o)
 	t.landmarks.init(o.Filed)
 	t.loops.main, t.loops.side = newLoop(o.Loop), map[channelKey]*loop{}
+	if listener, ok := o.Listener.(syscall.Conn); ok {
+		if socket, err := listener.SyscallConn(); err == nil {
+			_ = startUnpaced(socket)
+		}
+	}
 	if o.Listener != nil {
 		var err error
 		if t.endpoint, err = t.listenForDatagrams(); err != nil {

@@ -71,6 +71,9 @@ func SkipIfShort(t testing.TB) {
 func Binary(t testing.TB) string {
 	t.Helper()
 	SkipIfShort(t)
+	if _, timed := t.(*testing.B); !timed {
+		_ = os.Setenv(pool.PoisonVariable, "1") // fails only for a bad name
+	}
 	path, err := build()
 	if err != nil {
 		t.Fatal(err)
@@ -79,9 +82,6 @@ func Binary(t testing.TB) string {
 }
 
 var build = sync.OnceValues(func() (string, error) {
-	if err := os.Setenv(pool.PoisonVariable, "1"); err != nil {
-		return "", err
-	}
 	if path := os.Getenv("HOMESTEAD_BINARY"); path != "" {
 		return filepath.Abs(path)
 	}
