@@ -13,6 +13,10 @@ const (
 	bidInterval = 50 * time.Millisecond
 	// bidStagger is how long a cell leaves to each that is preferred to it.
 	bidStagger = 700 * time.Millisecond
+	// The first in line asks the others canvassLead before the lease ends, and they answer as early, which saves a round trip to
+	// the farthest. It seals sealGrace after that end, as an owner that is only just late is better kept.
+	canvassLead = 2 * beaconInterval
+	sealGrace   = beaconInterval / 2
 	// phaseTimeout ends a takeover that has stopped making progress.
 	phaseTimeout = time.Second
 	// sealingTimeout takes its place while a cell that is in touch with enough others awaits their commits, or its own.
@@ -124,10 +128,15 @@ func (e *Replicator) tickTakeover(t *track, now time.Duration) {
 		if e.steady(now) && now-e.steadySince >= timing.LaneInTurn(int(e.env.Shard())) && !t.grant.assumed && e.betterHome(t, e.self, now) {
 			e.startTakeover(t, true, now)
 		}
-		return
+		if t.takeover != nil || !t.grant.ending(now) {
+			return
+		}
 	}
-	rank := slices.Index(e.preference(t.id, now, 0, false), e.self)
-	if now >= max(t.grant.until, t.quietUntil, e.reservedUntil(t))+time.Duration(rank)*bidStagger {
+	rank, from := slices.Index(e.preference(t.id, now, 0, false), e.self), t.grant.until
+	if rank == 0 {
+		from -= canvassLead
+	}
+	if now >= max(from, t.quietUntil, e.reservedUntil(t))+time.Duration(rank)*bidStagger {
 		e.startTakeover(t, false, now)
 	}
 }
@@ -148,6 +157,9 @@ func (e *Replicator) reservedUntil(t *track) time.Duration {
 	}
 	return max(e.started, t.intake.doubtedAt) + steadyTime
 }
+
+// ending reports whether a lease is over, or within canvassLead of that.
+func (g *grant) ending(now time.Duration) bool { return now >= g.until-canvassLead }
 
 func (e *Replicator) startTakeover(t *track, planned bool, now time.Duration) {
 	t.takeover = &takeover{nonce: e.env.Random(), planned: planned, deadline: now + phaseTimeout}
@@ -174,7 +186,7 @@ func (e *Replicator) advanceTakeover(t *track, now time.Duration) {
 		o.deadline = max(o.deadline, min(now+phaseTimeout, o.sealedAt+sealingTimeout))
 	}
 	overtaken := o.phase != canvassing && t.log.Promised > o.epoch
-	needless := o.phase == canvassing && (now < t.quietUntil || !o.planned && now < t.grant.until)
+	needless := o.phase == canvassing && (now < t.quietUntil || !o.planned && !t.grant.ending(now))
 	if now >= o.deadline || overtaken || needless || !e.active() || !e.Votes() { // a promise may have said that it is barred
 		e.abandonTakeover(t, now)
 		return
@@ -182,7 +194,7 @@ func (e *Replicator) advanceTakeover(t *track, now time.Duration) {
 
 	agreed := (o.consents&e.membership.Counting()).Len()+1 >= e.takeoverQuorum()
 	switch {
-	case o.phase == canvassing && agreed && (!o.planned || o.consents.Has(t.log.Promised.Owner())):
+	case o.phase == canvassing && agreed && (!o.planned && now >= t.grant.until+sealGrace || o.planned && o.consents.Has(t.log.Promised.Owner())):
 		e.logger.Debug("sealing the lane, to take it over")
 		o.phase, o.epoch = sealing, max(o.promised, t.log.Promised).Next(e.self)
 		o.consents, o.bidAt, o.sealedAt, o.deadline = 0, 0, now, now+phaseTimeout
@@ -252,7 +264,7 @@ func (e *Replicator) wouldConsent(t *track, p *peer, m *Prepare, now time.Durati
 	case now < t.quietUntil, t.takeover != nil && t.takeover.phase != canvassing:
 		return false
 	case !m.Planned:
-		return t.tenure == nil && now >= t.grant.until
+		return t.tenure == nil && t.grant.ending(now)
 	case t.tenure != nil:
 		return e.betterHome(t, p.region, now)
 	}
