@@ -132,7 +132,15 @@ func (m Move) fits() bool {
 
 // Fed reports that the taker is neither much more starved than the giver, nor stalls much more.
 func (m Move) Fed() bool {
-	return m.To.Withheld <= m.From.PeakWithheld+margin && m.To.PeakStalled <= 1.25*m.From.PeakStalled+clearStalls
+	return m.supplied() && m.To.PeakStalled <= 1.25*m.From.PeakStalled+clearStalls
+}
+
+func (m Move) supplied() bool { return m.To.Withheld <= m.From.PeakWithheld+margin }
+
+// calm is what a planned node's stalls must be for its lead to go back. One without leads looks seldom and wakes slowly, so
+// its worst span may be twice a leader's on the same machine. Its best tells more, and no bad spell of the holder's excuses that.
+func (m Move) calm() bool {
+	return m.To.Stalled < 1.5*m.From.Stalled+clearStalls && m.To.PeakStalled <= 2.5*m.From.PeakStalled+2*clearStalls
 }
 
 // bears reports that the taker would have at most half as many leads again as it is planned to. Batching hides how
@@ -227,8 +235,7 @@ func (m Move) Evens() bool {
 // Restores reports whether a lead may go back to its planned node. A holder that is saturated does not wait for
 // that to rest or to be fed, unless it has fared clearly worse.
 func (m Move) Restores() bool {
-	quiet := m.To.Stalled <= 1.25*m.From.Stalled+clearStalls // as one bad spell of the holder's is enough for Fed
-	welcome := !m.To.Resting && m.fits() && m.Fed() && quiet
+	welcome := !m.To.Resting && m.fits() && m.supplied() && m.calm()
 	burden := m.From.Saturated && !m.To.Saturated && m.From.Trouble+margin >= m.To.Trouble
 	return (m.To.Surplus <= 0 || m.To.Surplus+2 <= m.From.Surplus) && (welcome || burden)
 }
