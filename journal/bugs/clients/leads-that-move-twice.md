@@ -22,7 +22,7 @@ At first A reported them only until the connection had done its own wait for the
 | Planned moves | 0 of 49,440, in 60 failovers | 0 of 161,764, as a node was added or drained 12 times |
 | Each node in turn is paused for 0.45 s, and loses its leads | 1,728 of 101,260 | 9 of 94,730 before the last fix, with 95% refused |
 
-With 24 such pauses in each of four runs, the last fix took the writes out of order from 0, 0, 1 and 207 to none. About a third of the writes are refused meanwhile.
+With 24 such pauses in a run, four runs before the last fix had 0, 0, 1 and 207 writes out of order, and eight after it had none. About a third of the writes are refused meanwhile.
 
 ## What is left
 
