@@ -40,13 +40,15 @@ Runs on a shared machine differ by a tenth. So six nodes of one cluster ran each
 | | The pool itself, beside allocating | | 0.3 |
 | Tables earn garbage only for 10 s of allocation | The heap's new pages | 3.4 | 2.0 |
 | **Both** | **All** | **100** | **96.5** |
+| Then only for 4 s, in a run of 60 s | The heap's new pages | 1.4 | 0.6 |
+| | Collecting | 0.6 | 0.7 |
 | All but 8 KiB of a frame is read straight into its buffer | Reading streams | 3.0 | 2.5 |
 
-The first two ran together. A node's peak memory fell from 1,290 MB to 1,215. One byte in nine still misses the pool, mostly as the burst begins.
+The first two ran together. A node's peak memory fell from 1,290 MB to 1,215, and with 4 s from 1,290 to 1,120 in the longer run. Pages are paid for once, so that last step loses 0.15% after some minutes, and is kept for the memory. A collection takes about 20 ms of CPU. One byte in nine still misses the pool, mostly as the burst begins.
 
 An owner also spent 0.36 on compressing the shop's entries, of which next to none shrink. After eight failures in a row it now tries one entry in eight.
 
-| Other workloads, with the table's three changes | CPU |
+| Other workloads, with 10 s, and the direct read | CPU |
 |---|--:|
 | `large-values.json` at 20,000 | 89 |
 | The reference at 600,000, with TLS between nodes | 98 |
