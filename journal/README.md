@@ -68,8 +68,10 @@ This index is generated from the files' titles, by `go test ./test/manual -updat
 - [What twelve copies pay to keep a write](decisions/keeping-a-write.md)
 - [Manifests for Kubernetes](decisions/kubernetes.md)
 - [Large writes: a connection for leases, and a probe before ordering](decisions/large-writes.md)
+- [Layers under the commands](decisions/layers-of-the-commands.md)
 - [Leads avoid machines that stall](decisions/leads-avoid-stalls.md)
 - [Leads follow load](decisions/leads-follow-load.md)
+- [Leads leave machines that are full](decisions/leads-leave-full-machines.md)
 - [Leads that flap](decisions/leads-that-flap.md)
 - [Credentials that change while a node runs](decisions/live-credentials.md)
 - [Checking every answer at 1.5 million operations a second](decisions/load-generator.md)
@@ -105,6 +107,7 @@ This index is generated from the files' titles, by `go test ./test/manual -updat
 - [Pub/sub across regions](decisions/pubsub.md)
 - [Quiescent replicas](decisions/quiescence.md)
 - [A reactor for each core](decisions/reactors.md)
+- [Recycle the buffers that entries lie in](decisions/recycled-buffers.md)
 - [A redirected request keeps its place](decisions/redirects-keep-their-place.md)
 - [One record for a call, and waits that events end](decisions/request-path.md)
 - [Restoring a large user in parts](decisions/restoring-in-parts.md)
@@ -226,7 +229,7 @@ This index is generated from the files' titles, by `go test ./test/manual -updat
 - [An order gave up a backup that had just been restored](bugs/backups/order-passes-over-a-restore.md)
 - [Two runs of one restore got in each other's way](bugs/backups/overlapping-restores.md)
 - [A paused restore overwrote later writes](bugs/backups/paused-restore-overwrites-writes.md)
-- [Pruning keeps a killed writer's journal for a day](bugs/backups/prune-keeps-a-killed-writers-journal.md)
+- [Pruning kept a killed writer's journal for a day](bugs/backups/prune-keeps-a-killed-writers-journal.md)
 - [Pruning stuck where deleting a missing object gives 404](bugs/backups/pruning-sticks-on-google.md)
 - [Pruning deleted the moment that a restore was reading](bugs/backups/pruning-stops-a-long-restore.md)
 - [Pruning deleted the last moment that all shards had](bugs/backups/pruning-takes-the-latest-moment.md)
@@ -288,7 +291,7 @@ This index is generated from the files' titles, by `go test ./test/manual -updat
 - [An `EXEC` that was sent again had no `WATCH`](bugs/clients/a-resent-exec-had-no-watch.md)
 - [Another client's `WATCH` used up a lost one](bugs/clients/a-rivals-watch-used-up-a-lost-one.md)
 - [A second `WATCH` hid a lost one](bugs/clients/a-second-watch-hid-a-lost-one.md)
-- [A stop makes the refusal of a parted transaction late](bugs/clients/a-stop-delays-a-parted-transaction.md)
+- [A stop made the refusal of a parted transaction late](bugs/clients/a-stop-delays-a-parted-transaction.md)
 - [A clean stop can deadlock a program with redis-py's asyncio cluster client](bugs/clients/a-stop-freezes-asyncio.md)
 - [A clean stop made redis-py's asyncio client write twice, and drop its `WATCH`](bugs/clients/a-stop-repeats-asyncio-writes.md)
 - [A clean stop split a pipeline of redis-py, and its `DEL` erased its later writes](bugs/clients/a-stop-splits-a-redis-py-pipeline.md)
@@ -346,6 +349,7 @@ This index is generated from the files' titles, by `go test ./test/manual -updat
 - [A gateway that had reached no node blamed missing folders](bugs/clients/lone-gateway-blames-folders.md)
 - [The first write of a long pipeline landed behind its last](bugs/clients/long-pipeline-forgets-its-redirect.md)
 - [A long go-redis pipeline ran up to four times](bugs/clients/long-pipeline-runs-again.md)
+- [A process that had just started asked for `finish-upgrade`](bugs/clients/new-process-asks-for-an-upgrade.md)
 - [A rolling restart made node-redis store one key's writes out of order](bugs/clients/node-redis-turns-from-a-live-node.md)
 - [A restore through an old gateway had no fences](bugs/clients/old-gateway-hides-the-format.md)
 - [A user's own repeat was refused after their gateway's upgrade](bugs/clients/old-gateway-seals-a-users-own-repeat.md)
@@ -376,6 +380,7 @@ This index is generated from the files' titles, by `go test ./test/manual -updat
 - [A SIGTERM refused a busy iovalkey for two minutes, and still split a slow pipeline](bugs/clients/stop-refuses-older-ioredis.md)
 - [A stop split a long batch whose connection had opened with `info`](bugs/clients/stop-splits-a-long-batch-after-info.md)
 - [A SIGTERM made redis-rb run a pipeline twice](bugs/clients/stop-splits-a-nameless-pipeline.md)
+- [Two nodes waited for each other, slot by slot](bugs/clients/two-nodes-wait-for-each-other.md)
 - [A batch that could not be read back ran twice](bugs/clients/unreadable-batch-repeats.md)
 - [One `unwatch()` made ioredis's later transactions fail for good](bugs/clients/unwatch-strands-ioredis.md)
 - [Commands that run alone restarted a pipeline's time](bugs/clients/waits-restart-a-pipelines-time.md)
@@ -459,6 +464,7 @@ This index is generated from the files' titles, by `go test ./test/manual -updat
 - [A restarted consumer did not notice that its feed was new](bugs/events/restarted-consumer-misses-a-new-feed.md)
 - [A limited user's scan listed keys that they could not read](bugs/events/scan-lists-failed-senders.md)
 - [A script could send one that does not compile](bugs/events/script-sends-a-broken-script.md)
+- [A scrub held up a feed's readers](bugs/events/scrub-holds-up-a-feeds-readers.md)
 - [Faults in sends and in a feed's erasure](bugs/events/sends-and-scrubs.md)
 - [`XGROUP SETID 0` did not end a gap](bugs/events/setid-does-not-end-a-gap.md)
 - [After a gap, `XGROUP SETID 0` skipped the entries that were left](bugs/events/setid-skips-entries.md)
@@ -537,13 +543,15 @@ This index is generated from the files' titles, by `go test ./test/manual -updat
 
 - [A new leader handed the lead back to a member that was leaving](bugs/load/a-new-leader-hands-the-lead-to-a-leaver.md)
 - [A clean stop had other nodes refuse redis-py's transactions](bugs/load/clean-stop-refuses-transactions.md)
+- [Peers' connections stayed paced](bugs/load/connections-stayed-paced.md)
 - [A worker's pipeline was cut off behind slow readers, and its popped jobs were gone](bugs/load/cut-off-behind-slow-readers.md)
-- [A dead node's leads can bunch up on one neighbour](bugs/load/dead-nodes-leads-bunch-up.md)
+- [A dead node's leads bunched up on one neighbour](bugs/load/dead-nodes-leads-bunch-up.md)
 - [One failed path between two leaders stopped a shard](bugs/load/deaf-leader.md)
 - [A deposed leader confirmed a write that its successor did not show](bugs/load/deposed-leader-confirms.md)
 - [A flood can move leads](bugs/load/flood-moves-leads.md)
+- [A flooded region kept a node without leads](bugs/load/flooded-region-keeps-a-node-without-leads.md)
 - [A hot user has writes refused](bugs/load/hot-user-is-refused.md)
-- [Idle leads that move put off giving up a header (open)](bugs/load/idle-leads-put-off-giving-up-headers.md)
+- [Idle leads that move put off giving up a header](bugs/load/idle-leads-put-off-giving-up-headers.md)
 - [An idle node cost over twice as much](bugs/load/idle-reactor.md)
 - [A large read behind a small write was logged in every region](bugs/load/large-read-is-logged-everywhere.md)
 - [Large writes were refused on fast links](bugs/load/large-writes-refused-on-fast-links.md)
@@ -559,7 +567,7 @@ This index is generated from the files' titles, by `go test ./test/manual -updat
 - [A pause of one reactor could be taken for shorter than it was](bugs/load/one-reactor-stands-still.md)
 - [Overloaded followers replace a dead leader a little late](bugs/load/overloaded-failover-is-late.md)
 - [Repeats over UDP kept a link full](bugs/load/repeats-keep-a-link-full.md)
-- [A node that has just restarted stands still for five seconds (open)](bugs/load/restarted-node-stands-still.md)
+- [A node that had just restarted stood still for five seconds](bugs/load/restarted-node-stands-still.md)
 - [Slow commits made a takeover begin again](bugs/load/slow-commits-restart-a-takeover.md)
 - [A slow leader seemed well, and lost its lane](bugs/load/slow-leader-seemed-well.md)
 - [An orderly stop gave another node's client `UNKNOWN`](bugs/load/slow-write-at-a-handover.md)
@@ -757,6 +765,7 @@ This index is generated from the files' titles, by `go test ./test/manual -updat
 
 ## Bugs: transfer
 
+- [A test took any page for "ready"](bugs/transfer/a-test-took-any-page-for-ready.md)
 - [An array stopped the import of a file](bugs/transfer/array-in-a-file.md)
 - [An import's check moved homes](bugs/transfer/check-moves-homes.md)
 - [A dead node without slots stopped an import](bugs/transfer/dead-spare-node-stops-an-import.md)
