@@ -34,17 +34,23 @@ func (f *fullness) full() bool {
 
 // watch is given the time at work of whichever reactor was busiest.
 func (f *fullness) watch(ctx context.Context, fs procfs.FS, busiest *atomic.Int64) {
+	var machine contention.Reading
+	var busy int64
+	var readAt time.Duration
+	read := func() { machine, busy, readAt = contention.ReadMachine(fs, os.Getpid()), busiest.Load(), poll.Now() }
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-f.asked:
 		}
-		machine, busy, began := contention.ReadMachine(fs, os.Getpid()), busiest.Load(), poll.Now()
+		if readAt == 0 || poll.Now()-readAt > fullnessInterval/10 { // or else the last will do, as one takes 0.4 ms
+			read()
+		}
+		before, busyBefore, began := machine, busy, readAt
 		time.Sleep(fullnessInterval)
-		taken, now := contention.ReadMachine(fs, os.Getpid()).TakenSince(machine), poll.Now()
-		if taken > fullMachine || float64(busiest.Load()-busy) > fullReactor*float64(now-began) {
-			f.fullUntil.Store(int64(now + 3*fullnessInterval))
+		if read(); machine.TakenSince(before) > fullMachine || float64(busy-busyBefore) > fullReactor*float64(readAt-began) {
+			f.fullUntil.Store(int64(readAt + 3*fullnessInterval))
 		} else {
 			f.fullUntil.Store(0)
 		}
