@@ -58,7 +58,7 @@ func (a *Answerer) Answer(questions []*Reads, data call.Reader, now func() time.
 	}
 }
 
-// add lists the keys of a question's next reads. It lists none unless all are plain, as this release sees it.
+// add lists the keys of a question's next reads. It lists none unless all only read, as this release sees it.
 func (a *Answerer) add(m *Reads, first int) {
 	keys := a.lookups.Keys
 	for i := first; i < min(len(m.All), first+call.MaxLookups); i++ {
@@ -67,11 +67,11 @@ func (a *Answerer) add(m *Reads, first int) {
 			return
 		}
 		spec := command.Lookup(r.Words[0])
-		if spec == nil || !spec.Plain(len(r.Words)) {
+		if spec == nil || !spec.OnlyReads(len(r.Words)) {
 			return
 		}
 		name := partition.Of(r.Words[1])
-		l := call.Lookup{Stream: m.Stream, Key: r.Words[1], Partition: name, Slot: partition.Slot(name), Plain: true, NoMove: r.NoMove}
+		l := call.Lookup{Stream: m.Stream, Key: r.Words[1], Partition: name, Slot: partition.Slot(name), Plain: spec.Plain(len(r.Words)), NoMove: r.NoMove}
 		if r.InSession {
 			l.Cursors = &r.Cursors
 		}
@@ -86,7 +86,7 @@ func (a *Answerer) run(m *Reads, first, start, end int, data call.Reader, now fu
 	for i := start; i < end; i++ {
 		r, l, from := &m.All[first+i-start], &a.lookups.Keys[i], len(a.replies)
 		out, answered := a.replies, false
-		if l.Ready && !void.Has(l.Slot) {
+		if l.Ready && l.Plain && !void.Has(l.Slot) {
 			a.lookups.Env.Seed++
 			r.Branch = l.Branch
 			out, answered = a.runner.RunPlain(a.specs[i], r.Words, l.Stored, &a.lookups.Env, m.RESP3, out)

@@ -27,7 +27,7 @@ type Reads struct {
 	All    []Read
 }
 
-// A Read is a command on one key.
+// A Read is a command on one key, or on several of one partition. Releases up to v0.8.0 do not answer the latter, nor those beside it.
 type Read struct {
 	Words [][]byte
 	// Reply is empty if it has to be made as a call. That may show something newer than the later replies for its slot.

@@ -42,6 +42,7 @@ func TestNoReplyIsOlderThanAnEarlierOneOfItsSlot(t *testing.T) {
 		{"get {a}", "get spread{a}", "get {a}", "get cold{b}", "get {c}"}: {record, newer, newer, "", record},
 		{"get {a}", "get large{b}", "get {c}"}:                            {record, "", ""},
 		{"get {a}", "del {a}"}:                                            {"", ""},
+		{"mget {a} {a}b", "get {a}"}:                                      {newer, newer},
 		{"get"}:                                                           {""},
 	} {
 		m := readsOf(*commands...)

@@ -11,7 +11,12 @@ import (
 // Plain reports whether the command, with so many words, can be a plain read of its first argument. It is
 // for the caller to heed Format8.
 func (s *Spec) Plain(words int) bool {
-	return s.Flags&^(PerKey|Format8) == ReadOnly && s.FirstKey == 1 && s.KeyCount == 0 && (s.LastKey == 1 || words == 2) && s.CheckArity(words)
+	return s.OnlyReads(words) && (s.LastKey == 1 || words == 2)
+}
+
+// OnlyReads is Plain, but for a command that may have more keys behind the first.
+func (s *Spec) OnlyReads(words int) bool {
+	return s.Flags&^(PerKey|Format8) == ReadOnly && s.FirstKey == 1 && s.KeyCount == 0 && s.CheckArity(words)
 }
 
 // RunPlain appends the reply of a command that is Plain, given what is stored under its key, or

@@ -42,7 +42,7 @@ type request struct {
 	key   call.Lookup
 	asked *proxy.Batch
 	index int
-	// A plain read has its command, and a session if that is inside HS.DO.
+	// A plain read, or another that is passed on, has its command, and a session if that is inside HS.DO.
 	spec    *command.Spec
 	command [][]byte
 	session *openSession
@@ -145,10 +145,12 @@ func (c *conn) expect(r *request) (settings bool) {
 	}
 	name := partition.Of(args[1])
 	r.key = call.Lookup{Stream: c.stream(), Key: args[1], Partition: name, Slot: partition.Slot(name), NoMove: c.noMove || o.kind == call.BoundedRead}
-	available := spec.Flags&command.Format8 == 0 || c.server.format() >= 8
-	if alone && available && spec.Plain(len(args)) && c.tx == nil && !c.queue.holds(r.key.Slot) && (!inDo || c.openSession(r, o.token)) {
-		r.spec, r.command, r.key.Plain = spec, args, true
-		c.askLeader(r)
+	plain, available := spec.Plain(len(args)), spec.Flags&command.Format8 == 0 || c.server.format() >= 8
+	if alone && available && (plain || c.passesWhole(spec, args, r.key.Slot)) && c.tx == nil && !c.queue.holds(r.key.Slot) && (!inDo || c.openSession(r, o.token)) {
+		r.spec, r.command, r.key.Plain = spec, args, plain
+		if c.askLeader(r); !plain && r.asked == nil {
+			r.spec = nil
+		}
 	}
 	return false
 }

@@ -6,9 +6,11 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/homestead-db/homestead/internal/base/partition"
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/core/proxy"
+	"github.com/homestead-db/homestead/internal/data/command"
 	"github.com/homestead-db/homestead/internal/sys/fiber"
 )
 
@@ -63,14 +65,30 @@ func (c *conn) layoutForReads() *topology.Layout {
 	return c.server.options.Backend.Layout()
 }
 
-// askLeader adds a plain read to the batch for its shard's leader, if that is another node.
+// leaderToAsk returns the other node that a slot's reads are passed on to, or zero.
+func (c *conn) leaderToAsk(slot topology.Slot) topology.NodeID {
+	if layout, o := c.work.batch.passed.layout, &c.server.options; layout != nil {
+		if node := layout.Shards[o.Cluster.ShardOf(slot)].Leader.Node; node != o.Self.ID {
+			return node
+		}
+	}
+	return 0
+}
+
+// passesWhole reports whether a read of several keys can be passed on as a plain one is. Only a user who may read any key has that.
+func (c *conn) passesWhole(spec *command.Spec, args [][]byte, slot topology.Slot) bool {
+	if !spec.OnlyReads(len(args)) || c.user.Keys != nil || c.leaderToAsk(slot) == 0 {
+		return false
+	}
+	keys := c.keysOf(spec, args)
+	return partition.Has(partition.Of(keys[0]), keys[1:])
+}
+
+// askLeader adds a read to the batch for its shard's leader, if that is another node.
 func (c *conn) askLeader(r *request) {
 	p, o := &c.work.batch.passed, &c.server.options
-	if p.layout == nil {
-		return
-	}
-	node := p.layout.Shards[o.Cluster.ShardOf(r.key.Slot)].Leader.Node
-	if node == 0 || node == o.Self.ID {
+	node := c.leaderToAsk(r.key.Slot)
+	if node == 0 {
 		return
 	} else if r.size > maxPassedBytes || !o.Backend.Unhindered(c.stream(), &r.key) {
 		// If this node takes the lead meanwhile, its record is newer than the replies behind it. A call voids those.

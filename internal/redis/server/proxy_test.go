@@ -51,6 +51,16 @@ func TestPlainReadsArePassedOnWithoutCalls(t *testing.T) {
 	p.expect(`"2"`, `["f" "v"]`, "-WRONGTYPE…", "nil", `["…" ["2"]]`)
 }
 
+func TestAReadOfOnePartitionsKeysIsPassedOnWithoutACall(t *testing.T) {
+	r := startGatewayRig(t, nil)
+	p := r.dial()
+	p.play("MSET {b}x 1 {b}y 2 -> OK\nSADD {b}s m n -> 2\nSADD {b}t n -> 1\nSADD c n -> 1")
+	p.play("SINTER {b}s c -> -CROSSSLOT…\nEXISTS {b}x c -> 2")
+	r.backend.hold()
+	p.send("MGET {b}x {b}z {b}y", "SINTER {b}s {b}t", "SINTER {b}s {b}x", "EXISTS {b}x {b}x", "HS.DO b RUN 3 MGET {b}x {b}y")
+	p.expect(`["1" nil "2"]`, `["n"]`, "-WRONGTYPE…", "2", `["…" [["1" "2"]]]`)
+}
+
 func TestAReadThatIsPassedOnFollowsAChangeOfProtocol(t *testing.T) {
 	p := startGatewayRig(t, nil).dial()
 	p.send("HGETALL b", "HELLO 3", "HGETALL b")

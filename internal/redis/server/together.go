@@ -71,7 +71,9 @@ func (s *Server) serveTogether(tasks []*fiber.Task) (waiting int) {
 func (c *conn) prefetch() {
 	prefetch.SpanUpTo(c, &c.guard).Now()
 	prefetch.Now(c.socket)
-	c.expectRecords()
+	if c.expectRecords(); c.routing != nil {
+		prefetch.Now(c.routing)
+	}
 }
 
 // leave ends a connection's part in that.
