@@ -208,14 +208,9 @@ func (f *benchFlags) run(ctx context.Context, o bench.Options) (_ *results.Recor
 			return nil, err
 		}
 		defer func() { err = errors.Join(err, cluster.Stop()) }()
-		manifest = cluster.ManifestPath()
+		manifest, gateways = cluster.ManifestPath(), cluster.Manifest().GatewayAddrs()
 		if o.Target.TLS, err = cluster.Manifest().ClientTLS(); err != nil {
 			return nil, err
-		}
-		for _, g := range cluster.Manifest().Gateways {
-			if f.temporary.Gateways {
-				gateways[g.Region] = []string{g.Addr}
-			}
 		}
 	}
 	if err := o.UseCluster(manifest, gateways); err != nil {

@@ -115,3 +115,22 @@ func runNearby(t *testing.T, hardware workload.Hardware, cluster dev.Options) *r
 	}
 	return mustRun(t, o)
 }
+
+func TestConnectionsThatDoNotPipelineThroughGatewaysWithTLS(t *testing.T) {
+	load := workload.Reference()
+	load.Regions, load.RTTMillis, load.RegionShare = []string{"a", "b"}, [][]float64{{0, 1}, {1, 0}}, []float64{0.5, 0.5}
+	load.Users, load.VisitOps, load.Phases[0].Seconds = 2000, 4, 1
+	cluster := devtest.Start(t, dev.Options{Workload: load, TLS: true, Gateways: true})
+	secure, err := cluster.Manifest().ClientTLS()
+	if err != nil || secure == nil {
+		t.Fatal("the cluster has no authority:", err)
+	}
+	o := Options{Workload: load, Rate: 1000, Unpipelined: 100, Target: driver.Target{Protocol: driver.Homestead{}, TLS: secure}}
+	if err := o.UseCluster(cluster.ManifestPath(), cluster.Manifest().GatewayAddrs()); err != nil {
+		t.Fatal(err)
+	}
+	if processes := len(o.Servers.LocalProcesses()); processes != 8 {
+		t.Errorf("%d processes are watched, of six nodes and two gateways", processes)
+	}
+	requireSafe(t, mustRun(t, o))
+}

@@ -128,6 +128,17 @@ func (m *Manifest) ClientTLS() (*tls.Config, error) {
 	return &tls.Config{RootCAs: authorities}, err
 }
 
+// GatewayAddrs has those of the gateways that were started, by region.
+func (m *Manifest) GatewayAddrs() map[string][]string {
+	addrs := map[string][]string{}
+	for _, g := range m.Gateways {
+		if g.PID != 0 {
+			addrs[g.Region] = append(addrs[g.Region], g.Addr)
+		}
+	}
+	return addrs
+}
+
 // NodesIn lists a region's nodes.
 func (m *Manifest) NodesIn(region string) []ManifestNode {
 	return slices.DeleteFunc(slices.Clone(m.Nodes), func(n ManifestNode) bool { return n.Region != region })
