@@ -53,7 +53,7 @@ An owner also spent 0.36 on compressing the shop's entries, of which next to non
 | `large-values.json` at 20,000 | 89 |
 | The reference at 600,000, with TLS between nodes | 98 |
 
-It costs up to 16 MiB of idle buffers, and about a tenth more for those in use. Forwarded calls and a payload's receipts and events are now copied once.
+It costs up to 16 MiB of idle buffers, and about a tenth more for those in use. With a `memory` of 128 MiB, `large-values.json` peaked at 403 MiB a node against 397. So idle buffers now get at most a 64th of `memory`, which was not run again. Forwarded calls and a payload's receipts and events are now copied once.
 
 ## What failed
 

@@ -20,7 +20,7 @@ const (
 
 	// MaxBytes is the size of the largest buffer that is recycled.
 	MaxBytes = 1 << mostBits
-	// maxIdleBytes lie in the pool at most.
+	// maxIdleBytes carry a busy node from one round to the next.
 	maxIdleBytes = 16 << 20
 )
 
@@ -30,7 +30,7 @@ const PoisonVariable = "HOMESTEAD_POISON"
 
 const poison = 0xdb
 
-var shared = pool{poisons: testing.Testing() || os.Getenv(PoisonVariable) != ""}
+var shared = pool{poisons: testing.Testing() || os.Getenv(PoisonVariable) != "", limitBytes: maxIdleBytes}
 
 // Get returns a buffer of some length, which may hold anything.
 func Get(length int) []byte { return shared.get(length) }
@@ -41,13 +41,21 @@ func Clone(b []byte) []byte { return append(Get(len(b))[:0], b...) }
 // Put takes a buffer that nothing will use again, up to its capacity. It need not have come from Get.
 func Put(b []byte) { shared.put(b) }
 
+// Limit lowers the bytes that may lie idle, as far as MaxBytes.
+func Limit(bytes int) {
+	shared.mu.Lock()
+	defer shared.mu.Unlock()
+	shared.limitBytes = min(max(bytes, MaxBytes), maxIdleBytes)
+}
+
 type pool struct {
 	poisons bool
 
-	mu        sync.Mutex
-	idle      [classes][][]byte
-	idleBytes int
-	hand      int // the class that is next to make room
+	mu         sync.Mutex
+	idle       [classes][][]byte
+	idleBytes  int
+	limitBytes int
+	hand       int // the class that is next to make room
 }
 
 // classOf returns the least class that has room for some bytes, and its size.
@@ -101,7 +109,7 @@ func (p *pool) put(b []byte) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	// The classes make room in turn, so sizes that are no longer asked for give way.
-	for p.idleBytes += cap(b); p.idleBytes > maxIdleBytes; p.hand = (p.hand + 1) % classes {
+	for p.idleBytes += cap(b); p.idleBytes > p.limitBytes; p.hand = (p.hand + 1) % classes {
 		p.take(p.hand)
 	}
 	p.idle[class] = append(p.idle[class], b)

@@ -23,7 +23,7 @@ func TestClassesAreConsecutiveAndWasteUnderAQuarter(t *testing.T) {
 }
 
 func TestABufferIsUsedAgainButNeverTwiceAtOnce(t *testing.T) {
-	var p pool
+	p := pool{limitBytes: maxIdleBytes}
 	random, out, seen := rand.New(rand.NewPCG(1, 1)), make([][]byte, 50), map[*byte]bool{}
 	const turns = 20_000
 	for range turns {
@@ -42,7 +42,7 @@ func TestABufferIsUsedAgainButNeverTwiceAtOnce(t *testing.T) {
 }
 
 func TestSizesThatAreNoLongerUsedGiveWay(t *testing.T) {
-	var p pool
+	p := pool{limitBytes: maxIdleBytes}
 	const buffers = maxIdleBytes / MaxBytes
 	for _, size := range []int{MaxBytes, MaxBytes / 2} {
 		var out [buffers][]byte
