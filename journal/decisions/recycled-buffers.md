@@ -23,6 +23,8 @@ A buffer that is reused too soon is a wrong answer, and the core keeps slices of
 - **Decoding copies,** unless a type borrows. Only four fields do.
 - **Tests poison a buffer** as it is given back, and never reuse it, so a seed fails in the same way each time. Clusters of real processes in tests do so too.
 
+Poison finds only a late read. The simulation's readers of a stream are done at once, so four of its tests passed with the stream's copy taken out. That copy, and the group's two guards, have tests of their own.
+
 Raft counts nothing. The group therefore releases only at the end of `Advance`, when Raft has handed over all that it was given.
 
 The pool is a locked stack for each size. `sync.Pool` was not tried: a reactor changes processors as it sleeps, and would search the others' lists. It has no bound either.

@@ -4,7 +4,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/homestead-db/homestead/internal/base/pool"
+	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/core/lane"
+	"github.com/homestead-db/homestead/internal/core/sequencer"
 )
 
 // An openedReplica has applied the first entry of its first lane.
@@ -75,5 +78,15 @@ func TestACursorIsRefusedOnceItsEntryIsOverdue(t *testing.T) {
 		if got != want {
 			t.Errorf("beside a leader at %d, the cursor gets failure %d, not %d", leadersPosition, got, want)
 		}
+	}
+}
+
+// A reader in the simulation is done with a response at once, but a real one keeps it on another goroutine.
+func TestAReadersEntryOutlastsTheLanes(t *testing.T) {
+	payload := pool.Clone(wire.Newest.Append(nil, &sequencer.Payload{Effects: []byte("effects"), Events: []byte("events")}))
+	inLane := lane.Entry{Payload: payload, Ref: pool.Share(payload)}
+	e, err := convert(0, &inLane)
+	if inLane.Release(); err != nil || string(e.Effects) != "effects" || string(e.Events) != "events" {
+		t.Errorf("the reader has %q and %q: %v", e.Effects, e.Events, err)
 	}
 }
