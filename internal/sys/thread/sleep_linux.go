@@ -14,7 +14,7 @@ func Sleep(d time.Duration) {
 	if d > 0 {
 		left := unix.NsecToTimespec(int64(d))
 		sleep(&left)
-		renewSlice()
+		RenewSlice()
 	}
 }
 
@@ -26,8 +26,8 @@ func sleep(left *unix.Timespec) {
 	leave()
 }
 
-// renewSlice is like runtime.Gosched, but wakes no thread. Without it, the runtime would take the processor for one
+// RenewSlice is like runtime.Gosched, but wakes no thread. Without it, the runtime would take the processor for one
 // that has run the same goroutine all along, and preempt that. It keeps this for the use of other packages too.
 //
-//go:linkname renewSlice runtime.goyield
-func renewSlice()
+//go:linkname RenewSlice runtime.goyield
+func RenewSlice()
