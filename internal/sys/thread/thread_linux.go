@@ -2,7 +2,9 @@ package thread
 
 import (
 	"os"
+	"runtime"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -33,10 +35,31 @@ func Start(work Work, state unsafe.Pointer) (*Thread, error) {
 	t := &Thread{uintptr(orders), work, state, make(chan struct{})}
 	go func() {
 		defer close(t.ended)
+		defer hasten()()
 		t.serve()
 		_ = unix.Close(orders)
 	}()
 	return t, nil
+}
+
+// shortSlice is the least that the kernel grants.
+const shortSlice = 100 * time.Microsecond
+
+// hasten asks for short slices for the caller's thread. Since Linux 6.12, such a thread is let in ahead of
+// one with longer slices as soon as it wakes. It gets no more of the processor in all, so that takes no privilege.
+func hasten() (restore func()) {
+	runtime.LockOSThread()
+	usual, err := unix.SchedGetAttr(0, 0)
+	if err != nil {
+		return runtime.UnlockOSThread
+	}
+	hasty := *usual
+	hasty.Runtime = uint64(shortSlice)
+	_ = unix.SchedSetAttr(0, &hasty, 0) // or else it waits its turn
+	return func() {
+		_ = unix.SchedSetAttr(0, usual, 0)
+		runtime.UnlockOSThread()
+	}
 }
 
 // Wake counts so many wakes, and never waits.
