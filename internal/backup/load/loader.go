@@ -10,12 +10,15 @@ import (
 	"github.com/homestead-db/homestead/internal/base/partition"
 )
 
-// batchWrites is the most that a worker sends at once.
-const batchWrites = 512
+// BatchWrites is the most that a worker sends at once.
+const BatchWrites = 512
 
 // A Loader runs writes on a Homestead in the background, each partition's in their order. Any may run twice in a row.
 // One goroutine uses it.
 type Loader struct {
+	// BatchBytes is about the most that a worker sends at once. So Workers times that cross in a round trip.
+	BatchBytes int
+
 	ctx     context.Context
 	fail    context.CancelCauseFunc
 	server  *Server
@@ -36,7 +39,7 @@ type Judge func(answer *redis.Cmd) error
 
 // NewLoader returns one, which ends with the context or at its first error.
 func (s *Server) NewLoader(ctx context.Context) *Loader {
-	l := &Loader{server: s}
+	l := &Loader{server: s, BatchBytes: pieceBytes}
 	l.ctx, l.fail = context.WithCancelCause(ctx)
 	return l
 }
@@ -47,15 +50,21 @@ func (l *Loader) Do(name []byte, write Command, judge Judge) error {
 	hash := partition.Hash(name)
 	worker := int(hash % Workers)
 	q := &l.queues[worker]
-	if len(q.commands) == batchWrites || q.bytes > pieceBytes || slices.Contains(q.partitions, hash) {
+	if len(q.commands) == BatchWrites || q.bytes > l.BatchBytes || slices.Contains(q.partitions, hash) {
 		l.send(worker)
 	}
 	q.commands, q.judges, q.partitions = append(q.commands, write), append(q.judges, judge), append(q.partitions, hash)
-	for _, word := range write {
-		text, _ := word.([]byte)
-		q.bytes += len(text)
-	}
+	q.bytes += BytesOf(write)
 	return context.Cause(l.ctx)
+}
+
+// BytesOf returns the size of a command's binary words.
+func BytesOf(c Command) (bytes int) {
+	for _, word := range c {
+		text, _ := word.([]byte)
+		bytes += len(text)
+	}
+	return bytes
 }
 
 func (l *Loader) send(worker int) {

@@ -53,13 +53,7 @@ func runs[T any](items []T, size func(T) int) iter.Seq[[]T] {
 	}
 }
 
-func sizeOfCommand(c Command) (bytes int) {
-	for _, word := range c {
-		text, _ := word.([]byte)
-		bytes += memberBytes/2 + len(text)
-	}
-	return bytes
-}
+func sizeOfCommand(c Command) int { return len(c)*memberBytes/2 + BytesOf(c) }
 
 // whole reports whether one RESTORE will do for a value.
 func whole(v *rdb.Value) bool { return v.Type == rdb.String || Size(v) <= pieceBytes && v.Portable() }

@@ -23,8 +23,12 @@ import (
 
 // This file has the writes that a whole restore makes for one user.
 
-// These bound what waits for earlier writes, and so the length of a partition's loading list.
-const maxWaiting, maxWaitingBytes = 256, 64 << 20
+const (
+	// maxClosings in a stage bound the length of a partition's loading list.
+	maxClosings = 256
+	// These bound what waits for earlier writes. They are above what one loader has under way.
+	maxWaitingUsers, maxWaitingBytes = 3 * load.BatchWrites * load.Workers, 64 << 20
+)
 
 // put sends a partition in pieces, side by side. Only one that closes a collection waits for the others.
 // Several pieces are fenced. The home comes last, as a write may have been placed elsewhere.
@@ -51,7 +55,7 @@ func (s *sender) put(p *archive.Partition, nonce uint64, resumes bool) error {
 	if err := s.sendStages(s.serverFor(region), u.name, stages, s.judgeOf(u)); err != nil {
 		return err
 	}
-	return s.flushIfFull()
+	return s.goOn()
 }
 
 // putInParts is put for a partition whose keys do not fit in memory. The user has all else.
@@ -75,10 +79,10 @@ func (s *sender) putInParts(p *archive.Partition, u *user, nonce uint64) error {
 		part.ErasedAt, u.Keys, u.Lost = u.ErasedAt, u.Keys+part.Keys, u.Lost+part.Lost
 		if err := send(s.stagesOf(part, part.pieces(pieceBytes, pieceWrites), nonce)...); err != nil {
 			return err
-		} else if len(s.later) > 0 { // as the loading list has room for only one part's collections
+		} else if s.waiting > 0 { // as the loading list has room for only one part's collections
 			return s.flush()
 		}
-		return s.flushIfFull()
+		return s.goOn()
 	})
 	if err = cmp.Or(err, s.flush()); err != nil {
 		return err
@@ -116,10 +120,9 @@ func (s *sender) stagesOf(u *user, pieces []piece, nonce uint64) (stages [][]loa
 	for _, piece := range pieces {
 		if write := u.step(nonce, restores.LoadPut, piece.effects); !piece.closes {
 			first = append(first, write)
-		} else if closing = append(closing, write); len(closing) == maxWaiting {
+		} else if closing = append(closing, write); len(closing) == maxClosings {
 			stages, first, closing = append(stages, first, closing), nil, nil
 		}
-		s.waitingBytes += len(piece.effects)
 	}
 	return append(stages, first, closing)
 }
@@ -137,11 +140,12 @@ func (s *sender) ending(p *archive.Partition, u *user, nonce uint64, mayBeFenced
 	return last
 }
 
-func (s *sender) flushIfFull() error {
-	if len(s.later) >= maxWaiting*load.Workers || s.waitingBytes >= maxWaitingBytes {
-		return s.flush()
+// goOn keeps the pipelines full, and drains them only if too much waits.
+func (s *sender) goOn() error {
+	if err := s.sendDue(); err != nil || s.waiting < maxWaitingUsers && s.waitingBytes < maxWaitingBytes {
+		return err
 	}
-	return nil
+	return s.flush()
 }
 
 // judgeOf returns that of a user's writes. If the cluster has erased them, it stores what must outlast that.
@@ -182,15 +186,39 @@ func (s *sender) sendStages(to *load.Server, name []byte, stages [][]load.Comman
 	if stages = slices.DeleteFunc(stages, func(writes []load.Command) bool { return len(writes) == 0 }); len(stages) == 0 {
 		return nil
 	}
-	for i, write := range stages[0] {
+	first := stages[0]
+	if len(stages) > 1 {
+		judge = s.thenSend(to, name, slices.Clone(stages[1:]), len(first), judge)
+	}
+	for i, write := range first {
 		if err := s.send(to, binary.AppendUvarint(slices.Clone(name), uint64(i)), write, judge); err != nil {
 			return err
 		}
 	}
-	if len(stages) > 1 {
-		s.later = append(s.later, func() error { return s.sendStages(to, name, stages[1:], judge) })
-	}
 	return nil
+}
+
+// thenSend returns a judge that makes some stages due once it has passed so many writes.
+func (s *sender) thenSend(to *load.Server, name []byte, stages [][]load.Command, writes int, judge load.Judge) load.Judge {
+	bytes := 0
+	for _, write := range slices.Concat(stages...) {
+		bytes += load.BytesOf(write)
+	}
+	s.waiting, s.waitingBytes = s.waiting+1, s.waitingBytes+bytes
+	return func(reply *redis.Cmd) error {
+		if err := judge(reply); err != nil {
+			return err
+		}
+		s.dueMu.Lock()
+		defer s.dueMu.Unlock()
+		if writes--; writes == 0 {
+			s.due = append(s.due, func() error {
+				s.waiting, s.waitingBytes = s.waiting-1, s.waitingBytes-bytes
+				return s.sendStages(to, name, stages, judge)
+			})
+		}
+		return nil
+	}
 }
 
 // unlessErased also passes a step that has run under its ONCE id with an earlier deadline. One that came too late has not used its id.

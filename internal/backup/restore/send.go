@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"sync"
 
 	"github.com/redis/go-redis/v9"
 	"golang.org/x/sync/errgroup"
@@ -18,6 +19,9 @@ import (
 
 // These bound each piece of a user who is written in several.
 const pieceBytes, pieceWrites = restores.LoadedPieceBytes, 1000
+
+// inFlightBytes of a shard's writes are enough for 100 MB/s with a round trip of 200 ms.
+const inFlightBytes = 20 << 20
 
 // A user is what is to be written of a partition.
 type user struct {
@@ -83,9 +87,10 @@ type sender struct {
 	ctx     context.Context
 	fail    context.CancelCauseFunc
 	loaders map[*load.Server]*load.Loader
-	// later are to be sent once all earlier writes have been answered.
-	later        []func() error
-	waitingBytes int
+	// So many users have stages, of so many bytes, that wait for earlier writes. Each is due once those have been answered.
+	waiting, waitingBytes int
+	dueMu                 sync.Mutex
+	due                   []func() error
 	// large are the chosen users who are being written by themselves.
 	large *errgroup.Group
 }
@@ -112,6 +117,7 @@ func (j *job) serverFor(region string) *load.Server { return cmp.Or(j.homes[regi
 func (s *sender) send(to *load.Server, queue []byte, write load.Command, judge load.Judge) error {
 	if s.loaders[to] == nil {
 		s.loaders[to] = to.NewLoader(s.ctx)
+		s.loaders[to].BatchBytes = max(s.loaders[to].BatchBytes, inFlightBytes/load.Workers/max(len(s.homes), 1))
 	}
 	return s.loaders[to].Do(queue, write, func(reply *redis.Cmd) error {
 		if err := judge(reply); err != nil {
@@ -128,18 +134,26 @@ func (s *sender) flush() error {
 	for _, l := range s.loaders {
 		regions.Go(l.Flush)
 	}
-	later := s.later
-	s.waitingBytes = 0
-	if err := regions.Wait(); err != nil || len(later) == 0 {
+	if err := regions.Wait(); err != nil || len(s.due) == 0 {
+		return err
+	} else if err := s.sendDue(); err != nil {
 		return err
 	}
-	s.later = nil
-	for _, send := range later {
+	return s.flush()
+}
+
+// sendDue sends the stages that need wait no longer.
+func (s *sender) sendDue() error {
+	s.dueMu.Lock()
+	due := s.due
+	s.due = nil
+	s.dueMu.Unlock()
+	for _, send := range due {
 		if err := send(); err != nil {
 			return err
 		}
 	}
-	return s.flush()
+	return nil
 }
 
 // firstResult returns the reply of an HS.DO's first command, or nil.
