@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"flag"
 	"fmt"
 	"io"
@@ -34,6 +35,7 @@ var (
 	megabytesFlag = flag.Int("megabytes", 300, "the size of the values in BenchmarkBackup and BenchmarkSplit")
 	shardsFlag    = flag.Int("shards", 6, "how many BenchmarkBackup has")
 	onNodesFlag   = flag.Bool("on-nodes", true, "whether the nodes move BenchmarkBackup's data")
+	shopRateFlag  = flag.Int("shop-rate", 20_000, "the operations a second of the shop in BenchmarkSplit")
 	keysFlag      = flag.Int("keys", 500_000, "how many BenchmarkImport copies")
 )
 
@@ -128,31 +130,75 @@ func timeBackup(b *testing.B, url string) {
 	w.expectKeys(usEast, keys, 0)
 }
 
-// BenchmarkSplit splits one shard in four regions, while each has a user on either side who keeps writing. Run it with -benchtime 1x.
+// BenchmarkSplit splits one shard in four regions under the shop's load, while each has users on either side
+// who keep writing and reading. Run it with -benchtime 1x.
 func BenchmarkSplit(b *testing.B) {
-	w := open(b, devtest.Start(b, dev.Options{Dir: b.TempDir(), Shards: 1}).ManifestPath())
+	const calmTime = 10 * time.Second
+	path, _ := filepath.Abs("../../workloads/shop.json")
+	shop, err := workload.Load(path)
+	if err != nil {
+		b.Fatal(err)
+	}
+	cluster := devtest.Start(b, dev.Options{Dir: b.TempDir(), Shards: 1, MemoryBytes: 1 << 30, Workload: shop})
+	w := open(b, cluster.ManifestPath())
+	for _, n := range w.cluster.Nodes { // a restart, which is timed elsewhere
+		_ = w.do(n.Name, "HS.ADMIN", "MAKE-ROOM", 2)
+	}
+	time.Sleep(time.Second)
+	w.awaitReady()
 	w.fillOrders(*megabytesFlag)
-	w.expectTool(true, "The order is stored", "shards", "split", "--addr", w.addr(usWest), "--no-wait")
-	ctx, stop := context.WithCancel(b.Context())
-	defer stop()
-	var probing sync.WaitGroup
-	for _, region := range w.cluster.Regions {
-		for _, moves := range []bool{false, true} {
+	load := w.startTool(b.TempDir(), "bench", "--cluster", cluster.ManifestPath(), "--workload", path, "--rate", fmt.Sprint(*shopRateFlag),
+		"--users", "20000", "--seconds", "1200", "--warmup", "1s", "--await-saving=false", "--share-cores")
+	load.await("warm-up")
+	go load.await("")
+
+	watch := func(label string, until func()) {
+		ctx, stop := context.WithCancel(b.Context())
+		var probing sync.WaitGroup
+		var writes, reads waits
+		var longest [2]waits
+		for i := range 8 * len(w.cluster.Regions) {
+			region, moves := i%len(w.cluster.Regions), i/len(w.cluster.Regions)%2
 			var key string
-			for i := 0; key == "" || partition.Slot(partition.Of([]byte(key))) >= topology.Slots/2 != moves; i++ {
-				key = fmt.Sprintf("{%s/probe%d}", region, i)
+			for n := 0; key == "" || int(partition.Slot(partition.Of([]byte(key))))/(topology.Slots/2) != moves; n++ {
+				key = fmt.Sprintf("{%s/probe%d.%d}", w.cluster.Regions[region], i, n)
 			}
-			c := w.goClient(slices.Index(w.cluster.Regions, region), true)
+			c := w.goClient(region, true)
+			probing.Go(func() { longest[moves].add(w.probe(ctx, c, key)) })
 			probing.Go(func() {
-				fmt.Printf("%s (moves: %t) went %v without a write\n", key, moves, w.probe(ctx, c, key).Round(time.Millisecond))
+				for at := w.cluster.Regions[region]; moves == 0 && ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
+					began := time.Now()
+					_ = w.do(at, "INCR", key+"timed")
+					wrote := time.Now()
+					_ = w.do(at, "GET", key+"timed")
+					reads.add(time.Since(wrote))
+					writes.add(wrote.Sub(began))
+				}
 			})
 		}
+		until()
+		stop()
+		probing.Wait()
+		fmt.Printf("%s: keys that stay have writes at %v, and reads at %v; the longest without a write is %v, and %v for those that move\n",
+			label, &writes, &reads, slices.Max(longest[0].all).Round(time.Millisecond), slices.Max(longest[1].all).Round(time.Millisecond))
 	}
-	w.expectTool(true, "The cluster has 2 shards.", "shards", "split", "--addr", w.addr(usWest), "--to", "2")
-	stop()
-	probing.Wait()
+	watch("before", func() { time.Sleep(calmTime) })
+	watch("copying and switching", func() {
+		w.expectTool(true, "The order is stored", "shards", "split", "--addr", w.addr(usWest), "--no-wait")
+		w.eventually("the opening", func() error {
+			time.Sleep(time.Second)
+			if said, _ := w.tool("shards", "--addr", w.addr(usWest)); !strings.Contains(said, "cleaning up") && !strings.Contains(said, "has 2 shards") {
+				return errors.New(said)
+			}
+			return nil
+		})
+		time.Sleep(time.Second)
+	})
 	copying := w.loggedAt("a new shard is catching up").Sub(w.loggedAt("a new shard is copying"))
 	fmt.Printf("copying: %.1f s, %.0f MB/s of the half that moves\n", copying.Seconds(), float64(*megabytesFlag)/2/copying.Seconds())
+	watch("deleting", func() {
+		w.expectTool(true, "The cluster has 2 shards.", "shards", "split", "--addr", w.addr(usWest), "--to", "2")
+	})
 	fmt.Printf("from the opening to the end: %.1f s\n", w.loggedAt("a new shard is done").Sub(w.loggedAt("a new shard is serving")).Seconds())
 }
 

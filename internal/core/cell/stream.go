@@ -20,8 +20,8 @@ func (c *Cell) Stream() *stream.Server { return c.stream }
 // streamed presents a Cell to that.
 type streamed struct{ *Cell }
 
-func (s streamed) Snapshot(from topology.Slot) snapshot.Source {
-	return s.store().Snapshot().From(from)
+func (s streamed) Snapshot(within topology.SlotRange) snapshot.Source {
+	return s.store().SnapshotWithin(within)
 }
 func (s streamed) Splits() *split.State    { return &s.relay.Splits }
 func (s streamed) Leader() topology.NodeID { return s.group.Leader() }

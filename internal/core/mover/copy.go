@@ -3,24 +3,30 @@ package mover
 import (
 	"time"
 
+	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/core/split"
 	"github.com/homestead-db/homestead/internal/core/stream"
 	"github.com/homestead-db/homestead/internal/data/event"
 	"github.com/homestead-db/homestead/internal/storage/store"
 )
 
+// The range is copied in parts, each from a snapshot of its own. Before the next part, the child gets the entries of those that are
+// whole, up to that one's snapshot. So all that it has is as of one cursor, and a mover that takes over repeats one part at most.
+
 const (
+	parts = 8
 	// reader is the name of the hold on the parent's log. It outlasts a change of mover.
 	reader                 = "split"
 	holdInterval, holdTime = time.Second, 30 * time.Second
 	// A mover that reads a snapshot takes a step every noteInterval, even with nothing to copy. The next
-	// starts the copy again after silentTime without one.
+	// starts the part again after silentTime without one.
 	noteInterval, silentTime = 500 * time.Millisecond, 3 * time.Second
 )
 
 // source is the job's reading of the parent's stream.
 type source struct {
 	snapshot uint64 // or zero
+	at       stream.Cursor
 	place    []byte
 	// serial is the child's once it has all before place. Any other shows that a step was not taken.
 	serial uint64
@@ -34,7 +40,22 @@ type source struct {
 	otherAt time.Duration
 }
 
-func (j *job) ask(r stream.Request, then func(*stream.Response)) {
+// whole returns the slots that a child has all of, rest the others, and part the first few of those.
+func (j *job) whole(a split.Arrival) topology.SlotRange {
+	return topology.SlotRange{First: j.slots.First, End: min(j.slots.First+a.Whole, j.slots.End)}
+}
+
+func (j *job) rest(a split.Arrival) topology.SlotRange {
+	return topology.SlotRange{First: j.whole(a).End, End: j.slots.End}
+}
+
+func (j *job) part(a split.Arrival) topology.SlotRange {
+	rest := j.rest(a)
+	return topology.SlotRange{First: rest.First, End: min(rest.First+(j.slots.End-j.slots.First+parts-1)/parts, rest.End)}
+}
+
+// ask leaves in the response's Effects all that it has of some slots.
+func (j *job) ask(r stream.Request, slots topology.SlotRange, then func(*stream.Response)) {
 	end := j.begin()
 	r.ForMover = true
 	j.replica.Stream().Serve(&r, func(response *stream.Response) {
@@ -43,16 +64,16 @@ func (j *job) ask(r stream.Request, then func(*stream.Response)) {
 		}
 		// Picking the range takes time, and an answer that comes at once must not deepen the stack.
 		j.env.Background(func() {
-			response.Effects = store.AppendRange(nil, response.Effects, j.slots, split.Rehome)
+			response.Effects = store.AppendRange(nil, response.Effects, slots, split.Rehome)
 			for i := range response.Entries {
-				response.Effects = store.AppendRange(response.Effects, response.Entries[i].Effects, j.slots, split.Rehome)
+				response.Effects = store.AppendRange(response.Effects, response.Entries[i].Effects, slots, split.Rehome)
 			}
 		}, func() { end(func() { then(response) }) })
 	})
 }
 
 func (j *job) holdLog(now time.Duration) {
-	if a := j.arrival; a != nil && j.child != j.Shard && (a.Stage == split.Copying || a.Stage == split.Following) && now >= j.source.holdAt {
+	if a := j.arrival; a != nil && j.child != j.Shard && a.Stage < split.Filled && (a.Stage == split.Copying || a.Whole > 0) && now >= j.source.holdAt {
 		j.source.holdAt = now + holdInterval
 		hold := stream.Hold{Reader: reader, After: (*stream.Cursor)(&a.Cursor).Positions(), For: holdTime}
 		j.replica.Stream().Serve(&stream.Request{Op: stream.Keep, Hold: hold, ForMover: true}, func(*stream.Response) {})
@@ -67,26 +88,74 @@ func (j *job) closeSnapshot() {
 }
 
 func (j *job) copyOn(a split.Arrival) {
-	switch s := &j.source; {
+	switch {
 	case a.Stage == split.Following:
 		j.follow(a)
-	case a.Stage == split.Empty && !j.hasTurn():
+	case j.continues(a):
+		j.copyPart(a)
+	case a.Stage == split.Empty && a.Whole == 0 && !j.hasTurn():
 		j.movedAt, j.retryAt = j.env.Now(), j.env.Now()+latePause
 	case a.Stage == split.Empty:
-		j.closeSnapshot()
-		j.ask(stream.Request{Op: stream.Open, From: j.slots.First}, func(r *stream.Response) {
-			if r.Failure == 0 {
-				s.snapshot, s.serial, a.Cursor = r.Snapshot, a.Serial+1, event.Cursor(r.Cursor)
-				j.fill(a, split.Copying, nil)
-			}
-		})
-	case j.continues(a):
-		j.copyChunk(a)
+		j.beginPart(a)
 	case a.Author != j.name && j.stillCopies(a):
 		j.arrival, j.retryAt = nil, j.env.Now()+noteInterval
 	default:
+		j.repeatPart(a)
+	}
+}
+
+func (j *job) beginPart(a split.Arrival) {
+	j.closeSnapshot()
+	j.ask(stream.Request{Op: stream.Open, Slots: j.part(a)}, topology.SlotRange{}, func(r *stream.Response) {
+		if r.Failure != 0 {
+			return
+		}
+		switch j.source.snapshot, j.source.at = r.Snapshot, r.Cursor; {
+		case a.Whole == 0:
+			a.Cursor = event.Cursor(r.Cursor)
+			j.step(a, split.Copying, nil)
+		case r.Cursor.Covers((*stream.Cursor)(&a.Cursor).Positions()):
+			j.copyPart(a)
+		default:
+			j.closeSnapshot()
+			j.awaitEntries(a)
+		}
+	})
+}
+
+// awaitEntries is for a child that has more than the replica. Either the last mover was a moment ahead, or the parent has lost those entries.
+func (j *job) awaitEntries(a split.Arrival) {
+	if j.wait("the new shard's copy is ahead of the former shard"); a.Rollback != 0 && j.late() {
 		j.startAgain(a)
 	}
+}
+
+// step is fill for a step that the job's snapshot goes on from.
+func (j *job) step(a split.Arrival, stage split.Stage, effects []byte) {
+	j.source.serial = a.Serial + 1
+	j.fill(a, stage, effects)
+}
+
+// copyPart first brings the slots that are whole up to the snapshot.
+func (j *job) copyPart(a split.Arrival) {
+	s := &j.source
+	if a.Stage == split.Copying {
+		j.ask(stream.Request{Op: stream.Chunk, Snapshot: s.snapshot, Place: s.place, MaxBytes: j.stepBytes}, j.part(a), func(r *stream.Response) { j.takeChunk(a, r) })
+		return
+	}
+	j.ask(stream.Request{Op: stream.Read, Cursor: stream.Cursor(a.Cursor), Until: new(s.at), MaxBytes: 2 * j.stepBytes}, j.whole(a), func(r *stream.Response) {
+		switch {
+		case r.Failure == stream.Unavailable:
+		case r.Failure != 0:
+			j.startAgain(a)
+		case r.More:
+			a.Cursor = event.Cursor(r.Cursor)
+			j.step(a, split.Empty, r.Effects)
+		default:
+			a.Cursor = event.Cursor(s.at)
+			j.step(a, split.Copying, r.Effects)
+		}
+	})
 }
 
 // hasTurn reports whether few enough of the split's earlier shards are still to be filled. So the links,
@@ -105,7 +174,7 @@ func (j *job) hasTurn() bool {
 
 // continues reports whether the child has all of the job's snapshot that has been read.
 func (j *job) continues(a split.Arrival) bool {
-	return a.Stage == split.Copying && j.source.snapshot != 0 && a.Author == j.name && a.Serial == j.source.serial
+	return a.Stage <= split.Copying && j.source.snapshot != 0 && a.Author == j.name && a.Serial == j.source.serial
 }
 
 // hasSnapshot reports whether the job has a part of one that the child may lack.
@@ -116,7 +185,7 @@ func (j *job) hasSnapshot() bool {
 // finishSnapshot is all that a mover does once it has lost its lead.
 func (j *job) finishSnapshot() {
 	if a := j.arrival; a != nil && j.continues(*a) {
-		j.copyChunk(*a)
+		j.copyPart(*a)
 	} else {
 		j.closeSnapshot()
 	}
@@ -134,38 +203,50 @@ func (j *job) stillCopies(a split.Arrival) bool {
 // copyAhead adds a step behind those that are under way, unless the next one depends on how they end.
 func (j *job) copyAhead(a split.Arrival) {
 	if s := &j.source; j.continues(a) {
-		j.copyChunk(a)
+		j.copyPart(a)
+	} else if a.Stage == split.Empty && a.Whole > 0 && j.child != j.Shard && j.replica.Owns(j.lane) {
+		j.beginPart(a)
 	} else if a.Stage == split.Following && s.more && s.cursor == stream.Cursor(a.Cursor) {
 		j.copyEntries(a)
 	}
 }
 
-func (j *job) copyChunk(a split.Arrival) {
-	request := stream.Request{Op: stream.Chunk, Snapshot: j.source.snapshot, Place: j.source.place, MaxBytes: j.stepBytes}
-	j.ask(request, func(r *stream.Response) { j.takeChunk(a, r) })
+func (j *job) startAgain(a split.Arrival) {
+	a.Whole = 0
+	j.repeatPart(a)
 }
 
-func (j *job) startAgain(a split.Arrival) {
+func (j *job) repeatPart(a split.Arrival) {
 	j.closeSnapshot()
-	a.Percent = 0
+	a.Percent = j.percent(a, 0)
 	j.fill(a, split.Clearing, nil)
 }
 
+// percent returns how much a child has, with some share of its next part.
+func (j *job) percent(a split.Arrival, share int) uint8 {
+	part := j.part(a)
+	return uint8((100*int(a.Whole) + int(part.End-part.First)*(100*share/stream.WholeShare)) / int(j.slots.End-j.slots.First))
+}
+
 func (j *job) takeChunk(a split.Arrival, r *stream.Response) {
-	s := &j.source
-	a.Percent = uint8(r.Share * 100 / stream.WholeShare)
+	s, end := &j.source, j.part(a).End
+	a.Percent = j.percent(a, r.Share)
 	switch {
 	case r.Failure == stream.Unavailable:
 	case r.Failure != 0:
-		j.startAgain(a)
+		j.repeatPart(a)
 	case len(r.Place) == 0:
 		j.closeSnapshot()
-		j.fill(a, split.Following, r.Effects)
+		if a.Whole = end - j.slots.First; end < j.slots.End {
+			j.fill(a, split.Empty, r.Effects)
+		} else {
+			j.fill(a, split.Following, r.Effects)
+		}
 	case len(r.Effects) == 0 && j.env.Now()-j.movedAt < noteInterval:
 		s.place = r.Place
 	default:
-		s.place, s.serial = r.Place, a.Serial+1
-		j.fill(a, split.Copying, r.Effects)
+		s.place = r.Place
+		j.step(a, split.Copying, r.Effects)
 	}
 }
 
@@ -176,10 +257,7 @@ func (j *job) follow(a split.Arrival) {
 		s.base, s.cursor, s.caughtUp = stored, stored, s.caughtUp && s.cursor == stored
 	}
 	if applied := j.replica.Lanes().Applied(); a.Rollback != 0 && !applied.Covers(new(s.cursor.Positions())) {
-		// Either the last mover was a moment ahead, or the parent has lost those entries.
-		if j.wait("the new shard's copy is ahead of the former shard"); j.late() {
-			j.startAgain(a)
-		}
+		j.awaitEntries(a)
 		return
 	} else if j.cutover.closed && s.cursor.Covers(j.cutover.closes) {
 		j.fill(a, split.Filled, nil)
@@ -194,7 +272,7 @@ func (j *job) follow(a split.Arrival) {
 
 func (j *job) copyEntries(a split.Arrival) {
 	s := &j.source
-	j.ask(stream.Request{Op: stream.Read, Cursor: s.cursor, MaxBytes: 2 * j.stepBytes}, func(r *stream.Response) {
+	j.ask(stream.Request{Op: stream.Read, Cursor: s.cursor, MaxBytes: 2 * j.stepBytes}, j.slots, func(r *stream.Response) {
 		if r.Failure == stream.Unavailable {
 			return
 		} else if r.Failure != 0 {

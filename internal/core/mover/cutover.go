@@ -107,7 +107,7 @@ func (j *job) finish(a split.Arrival, now time.Duration) {
 			s.Effects = effects
 			j.take(j.Shard, s)
 		}
-		j.sweepOn(release, func() {
+		j.sweepOn(j.slots, release, func() {
 			j.swept = true
 			release(j.purgeOrder())
 		})

@@ -1,6 +1,6 @@
 // Package mover moves the upper half of a shard's slots to its new child, while both keep running.
 //
-//  1. It starts the child, and copies a snapshot of the range into it, and then the entries after that.
+//  1. It starts the child, and copies the range into it: a snapshot of each eighth, and the entries after that.
 //  2. Once the child has caught up, it closes the range in each of the parent's lanes, and copies the rest.
 //  3. It orders the child's lanes after the copy, waits until no replica of the parent can serve a read, and opens the child.
 //  4. It deletes the parent's copy.

@@ -14,7 +14,7 @@ import (
 // sweptChunks are read for one step at most.
 const sweptChunks = 256
 
-// A sweep deletes all that the replica has of the job's slots. Nothing else writes there by then.
+// A sweep deletes all that the replica has of some of the job's slots. Nothing else writes there by then.
 type sweep struct {
 	data  *store.Snapshot
 	place []byte
@@ -22,14 +22,14 @@ type sweep struct {
 }
 
 // sweepOn passes on the next deletions, or else says that none are left.
-func (j *job) sweepOn(remove func(deletions []byte), ended func()) {
+func (j *job) sweepOn(slots topology.SlotRange, remove func(deletions []byte), ended func()) {
 	date, dated := j.replica.Date()
 	switch {
 	case !dated:
 		j.wait("the node does not know the date")
 		return
 	case j.sweep == nil:
-		j.sweep = &sweep{data: j.replica.Store().Snapshot().From(j.slots.First)}
+		j.sweep = &sweep{data: j.replica.Store().SnapshotWithin(slots)}
 	case j.sweep.ended:
 		j.endSweep()
 		ended()
@@ -46,7 +46,7 @@ func (j *job) sweepOn(remove func(deletions []byte), ended func()) {
 		for chunks := 0; chunks < sweptChunks && len(deletions) < stepBytes && !last && err == nil; chunks++ {
 			var chunk []byte
 			chunk, place, err = s.data.Chunk(place, stepBytes)
-			deletions, last = append(deletions, undo(chunk, j.slots, parent, date.Latest)...), len(place) == 0
+			deletions, last = append(deletions, undo(chunk, slots, parent, date.Latest)...), len(place) == 0
 		}
 	}, func() {
 		end(func() {
@@ -92,14 +92,14 @@ func (j *job) endSweep() {
 	}
 }
 
-// clearOn empties the mover's own shard. If another mover has come between, some deletions were not taken.
+// clearOn empties the mover's own shard, but for the slots that are whole. If another mover has come between, some deletions were not taken.
 func (j *job) clearOn(a split.Arrival) {
 	if a.Author != j.name {
 		j.endSweep()
 		j.fill(a, split.Clearing, nil)
 		return
 	}
-	j.sweepOn(func(deletions []byte) { j.fill(a, split.Clearing, deletions) }, func() { j.fill(a, split.Empty, nil) })
+	j.sweepOn(j.rest(a), func(deletions []byte) { j.fill(a, split.Clearing, deletions) }, func() { j.fill(a, split.Empty, nil) })
 }
 
 // Close lets go of the store, for a host that has stopped.

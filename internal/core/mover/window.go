@@ -2,6 +2,7 @@ package mover
 
 import (
 	"slices"
+	"time"
 
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/core/split"
@@ -21,6 +22,7 @@ type window struct {
 	stream call.Stream
 	// size is how many more than one may be under way.
 	size, calls int
+	narrowedAt  time.Duration
 	// halted says that a step was not taken, and failed that one may have been. No other is sent until every call has ended.
 	halted, failed bool
 }
@@ -32,7 +34,7 @@ func (w *window) last() split.Arrival { return w.steps[len(w.steps)-1].Arrival }
 
 // fill takes the step after some state of the child. That does nothing if the child has gone on meanwhile.
 func (j *job) fill(from split.Arrival, stage split.Stage, effects []byte) {
-	if stage != from.Stage {
+	if stage != from.Stage && (from.Whole == 0 || stage != split.Empty && stage != split.Copying) {
 		j.logger.Info("a new shard is "+stage.String(), "new_shard", j.child)
 	}
 	w := &j.window
@@ -59,8 +61,8 @@ func (j *job) offer(s *split.Step) {
 		}
 		if w.halted = w.halted || !taken; taken && j.env.Now()-began < slowStep {
 			w.size = min(w.size+1, maxWindow-1)
-		} else {
-			w.size /= 2
+		} else if began >= w.narrowedAt { // those that were sent together count once
+			w.size, w.narrowedAt = w.size/2, j.env.Now()
 		}
 		w.failed = w.failed || c.Failed()
 		j.advance()

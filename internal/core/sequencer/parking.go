@@ -151,7 +151,7 @@ func (s *Sequencer) Tick(now time.Duration) {
 	p.setbacks.Tick(now)
 	p.hauls.tick(now)
 	s.pacer.tick(now)
-	s.room.tick(now, s.Regions.PartnerTrip(), s.Regions.Lag())
+	s.room.tick(now, s.confirmTrip(), s.Regions.Lag())
 	var due []*queue
 	for p.waiting.WakeDue(now); p.waiting.HasReady(); {
 		due = append(due, p.waiting.Next())

@@ -26,6 +26,16 @@ type share struct {
 	appendedAt time.Duration
 }
 
+// confirmTrip returns the time that the window allows for the link. A new shard's copy is a stream of large entries, nearly all
+// of which wait for some lost packet on a link that loses any. No user's write waits behind them, so it allows for that too.
+func (s *Sequencer) confirmTrip() time.Duration {
+	trip := s.Regions.PartnerTrip()
+	if !s.serves(s.Cluster.SlotsOf(s.Shard).First) {
+		trip += trip * 3 / 2
+	}
+	return trip
+}
+
 func (r *room) admits(t *task) bool { return !t.Logged() || r.Admits(t.bytes, t.margin > 0) }
 
 // hasSpare reports whether the cell may write something that nobody waits for.

@@ -33,11 +33,11 @@ type Stage uint8
 
 // The stages. Before Filled, a shard may go back to Empty by way of Clearing.
 const (
-	// Empty has none of the range.
+	// Empty has none of the range, beyond the slots that are whole.
 	Empty Stage = iota
-	// Clearing deletes a copy that cannot be continued.
+	// Clearing deletes whatever it has beyond those, as that cannot be continued.
 	Clearing
-	// Copying has a part of a snapshot.
+	// Copying has a part of a snapshot of the next slots.
 	Copying
 	// Following has the range as of a cursor in the parent's lanes.
 	Following
@@ -78,6 +78,8 @@ type Arrival struct {
 	Serial, Author uint64
 	// Cursor is the parent's, as of which the copy is.
 	Cursor event.Cursor
+	// Whole counts the range's first slots that have all their data as of that.
+	Whole topology.Slot
 	// CopiedAt and FilledAt are the entries with which it came to Following and to Filled.
 	CopiedAt, FilledAt lane.Position
 	// BackedUp says that a backup has the copy, and follows it.
@@ -94,6 +96,7 @@ func (a *Arrival) Code(c *wire.Codec) {
 	wire.Int(c, &a.Serial)
 	wire.Int(c, &a.Author)
 	a.Cursor.Code(c)
+	wire.Int(c, &a.Whole)
 	wire.Int(c, &a.CopiedAt)
 	wire.Int(c, &a.FilledAt)
 	c.Bool(&a.BackedUp)

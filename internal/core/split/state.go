@@ -136,7 +136,11 @@ func (s *State) Progress() Progress {
 	if int(s.Shard) < s.Cluster.Shards {
 		return Progress{Stage: Done}
 	}
-	return s.Own().Arrival.Progress
+	a := &s.Own().Arrival
+	if a.Stage == Empty && a.Whole > 0 {
+		return Progress{Copying, a.Percent}
+	}
+	return a.Progress
 }
 
 // InBank returns the lookup for Read. It may wait for the disk.

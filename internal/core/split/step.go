@@ -175,7 +175,7 @@ func (l Lane) fill(a *Arrival, next Arrival) (taken bool) {
 	if reaches(Open) {
 		a.Opened = l.Date
 	}
-	a.Progress, a.Serial, a.Author, a.Cursor, a.Rollback = next.Progress, next.Serial, next.Author, next.Cursor, next.Rollback
+	a.Progress, a.Serial, a.Author, a.Cursor, a.Whole, a.Rollback = next.Progress, next.Serial, next.Author, next.Cursor, next.Whole, next.Rollback
 	return true
 }
 

@@ -32,7 +32,7 @@ func (s *Server) read(r *Request, respond func(*Response)) {
 	}
 	if refusal := s.refusal(r); refusal != nil {
 		respond(refusal)
-	} else if sources := s.replica.Lanes().Archived(r.Cursor.Positions(), maxEntries); len(sources) == 0 {
+	} else if sources := s.replica.Lanes().Archived(s.lacking(r), maxEntries); len(sources) == 0 {
 		respond(s.gather(r, nil))
 	} else {
 		lanes := s.replica.Lanes()
@@ -46,6 +46,25 @@ func (s *Server) read(r *Request, respond func(*Response)) {
 			}
 		})
 	}
+}
+
+// end returns the positions at which a read has all that it can.
+func (s *Server) end(r *Request) lane.Vector {
+	if r.Until != nil {
+		return r.Until.Positions()
+	}
+	return s.replica.Lanes().Applied()
+}
+
+// lacking returns the positions after which a read needs entries. Those of a lane that it is done with are not read back.
+func (s *Server) lacking(r *Request) lane.Vector {
+	after, applied := r.Cursor.Positions(), s.replica.Lanes().Applied()
+	for id, end := range s.end(r) {
+		if after[id] >= end {
+			after[id] = max(after[id], applied[id])
+		}
+	}
+	return after
 }
 
 // refusal returns nil unless a read must fail.
@@ -120,7 +139,7 @@ func farBeyond(log *lane.Log, p lane.Point) bool {
 
 // gather takes the lanes in turns, and an entry only after the handoffs that it names.
 func (s *Server) gather(r *Request, archive lane.Archive) *Response {
-	lanes, response := s.replica.Lanes(), &Response{Cursor: r.Cursor}
+	lanes, end, response := s.replica.Lanes(), s.end(r), &Response{Cursor: r.Cursor}
 	var runs [topology.MaxRegions][]lane.Entry
 	for bytes, advanced := 0, true; advanced && bytes < r.MaxBytes && len(response.Entries) < maxEntries; {
 		advanced = false
@@ -128,7 +147,7 @@ func (s *Server) gather(r *Request, archive lane.Archive) *Response {
 			if len(runs[id]) == 0 {
 				runs[id] = lanes.AppliedFrom(id, response.Cursor[id].Position+1, archive)
 			}
-			if len(runs[id]) == 0 || bytes >= r.MaxBytes || !response.Cursor.Covers(handoffsOf(&runs[id][0])) {
+			if len(runs[id]) == 0 || runs[id][0].Position > end[id] || bytes >= r.MaxBytes || !response.Cursor.Covers(handoffsOf(&runs[id][0])) {
 				continue
 			}
 			entry, err := convert(id, &runs[id][0])
@@ -139,7 +158,7 @@ func (s *Server) gather(r *Request, archive lane.Archive) *Response {
 			runs[id], bytes, advanced = runs[id][1:], bytes+len(entry.Effects)+len(entry.Events), true
 		}
 	}
-	if response.More = !response.Cursor.Covers(lanes.Applied()); response.More && len(response.Entries) == 0 {
+	if response.More = !response.Cursor.Covers(end); response.More && len(response.Entries) == 0 {
 		return failure(Unavailable, "the replica cannot read its log")
 	}
 	response.Date = s.completeUntil(&response.Cursor)

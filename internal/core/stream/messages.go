@@ -106,9 +106,10 @@ type Request struct {
 	MaxBytes int
 	Hold     Hold
 	// ForEvents says that the reader is the replica's own relay, which takes no effects, and so may read a new shard's copy. ForMover
-	// says that it is the mover. From is the first slot that its snapshot needs. None is encoded.
+	// says that it is the mover. Its snapshot needs only some Slots, and its read may have to end at a snapshot's cursor, Until. None is encoded.
 	ForEvents, ForMover bool
-	From                topology.Slot
+	Slots               topology.SlotRange
+	Until               *Cursor
 }
 
 // Code implements wire.Value.

@@ -45,8 +45,8 @@ type Replica interface {
 	Doubted() bool
 	Lanes() *lane.State
 	Splits() *split.State
-	// Snapshot may leave out the slots before one.
-	Snapshot(from topology.Slot) snapshot.Source
+	// Snapshot may leave out all but some slots.
+	Snapshot(within topology.SlotRange) snapshot.Source
 	// ReadBack is lane.Env's.
 	ReadBack(sources []lane.Source, maxBytes int, done func(lane.Archive))
 	// Leader returns the cell's, or zero.
@@ -94,7 +94,7 @@ func (s *Server) Serve(r *Request, done func(*Response)) {
 	case !r.ForEvents && !r.ForMover && s.replica.Splits().DoubtfulFrom() < topology.Slots: // so a backup could not tell that some slots are elsewhere
 		respond(failure(Unavailable, "the shard has lost data, and has yet to hear from one that was split from it"))
 	case r.Op == Open:
-		respond(s.open(r.From))
+		respond(s.open(cmp.Or(r.Slots, topology.SlotRange{End: topology.Slots})))
 	case r.Op == Read:
 		s.read(r, respond)
 	case r.Op == Keep:

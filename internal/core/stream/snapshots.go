@@ -23,7 +23,7 @@ type openSnapshot struct {
 	usedAt time.Duration
 }
 
-func (s *Server) open(from topology.Slot) *Response {
+func (s *Server) open(within topology.SlotRange) *Response {
 	_, date := s.replica.Date()
 	switch {
 	case date == 0:
@@ -33,7 +33,7 @@ func (s *Server) open(from topology.Slot) *Response {
 	case s.env.Headroom() >= headroom.Overdrawn:
 		return failure(Unavailable, "the node's disk is full")
 	}
-	o := &openSnapshot{Source: s.replica.Snapshot(from), id: s.env.Random() | 1, usedAt: s.env.Now()}
+	o := &openSnapshot{Source: s.replica.Snapshot(within), id: s.env.Random() | 1, usedAt: s.env.Now()}
 	s.snapshots = append(s.snapshots, o)
 	return &Response{Snapshot: o.id, Cursor: s.applied(), Date: date}
 }

@@ -409,7 +409,7 @@ func TestACopyTakesManyStepsInEachRoundTrip(t *testing.T) {
 	})
 }
 
-func TestACopyStartsAgainOnlyIfItsNodeDies(t *testing.T) {
+func TestAPartOfACopyStartsAgainOnlyIfItsNodeDies(t *testing.T) {
 	t.Parallel()
 	for _, dies := range []bool{false, true} {
 		playOn(t, copyingLayout(), 1, func(w *world) {
@@ -431,6 +431,44 @@ func TestACopyStartsAgainOnlyIfItsNodeDies(t *testing.T) {
 			w.expect(w.coverage["a new shard is starting again"] > 0 == dies, "the copy started again %d times", w.coverage["a new shard is starting again"])
 		})
 	}
+}
+
+func TestACopyGoesOnFromItsWholeSlotsWhileTheyAreWritten(t *testing.T) {
+	t.Parallel()
+	playOn(t, copyingLayout(), 3, func(w *world) {
+		w.stockChild(1, 400)
+		w.makeAllRoom()
+		var writers []*prober
+		for i := 0; len(writers) < 16; i++ {
+			if name := w.homed(w.anyRegion(), fmt.Sprint("writer", i)); w.cluster.SlotsOf(1).Has(partition.Slot([]byte(name))) {
+				writers = append(writers, w.probe(w.gateway(euWest), name, true))
+			}
+		}
+		var whole topology.Slot
+		watch := func() {
+			for _, c := range w.nodesIn(euNorth)[0].cells() {
+				if a := c.Relay().Splits.Own().Arrival; c.Shard() == 1 {
+					w.expect(a.Whole >= whole, "the child has gone back from %d whole slots to %d", whole, a.Whole)
+					whole = a.Whole
+				}
+			}
+		}
+		w.double()
+		w.until("a third of the copy", func() bool {
+			watch()
+			return whole > topology.Slots/6
+		})
+		defer w.kill(w.leaderOfShard(0, usWest))()
+		w.expect(w.coverage["a new shard is catching up"] == 0, "the copy has ended too soon")
+		w.until("the rest", func() bool {
+			watch()
+			return reached(w.nodesIn(euNorth), split.Following)
+		})
+		for _, p := range writers {
+			w.stop(p)
+		}
+		w.await(5*recoveryTime, w.unsplit) // whose smallest steps void a few of their ids each
+	})
 }
 
 func TestOnlyAFewShardsAreCopiedAtOnce(t *testing.T) {

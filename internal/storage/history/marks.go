@@ -11,8 +11,13 @@ import (
 // file is read from start to end, where following the pointers would take a read for each.
 type Marks map[Number]*marked
 
+// skipBytes without a marked entry are not read. They are a multiple of those that a word of marks stands for.
+const skipBytes = 64 << 10
+
 type marked struct {
 	starts []uint64
+	// firsts has, for each skipBytes, one more than the offset of the first marked entry there, or zero.
+	firsts []int64
 	// sum is over the entries that were marked, less those before readTo, which have been read.
 	sum    uint64
 	readTo int64
@@ -30,7 +35,7 @@ func (m Marks) Mark(files *Set, key []byte, at Pointer, value Summary) error {
 		if f == nil {
 			return fmt.Errorf("%w: a pointer leads to no file", ErrDamaged)
 		}
-		of = &marked{starts: make([]uint64, f.Bytes/minEntryBytes/64+1)}
+		of = &marked{starts: make([]uint64, f.Bytes/minEntryBytes/64+1), firsts: make([]int64, f.Bytes/skipBytes+1)}
 		m[f.Number] = of
 	}
 	bit := at.Offset() / minEntryBytes
@@ -40,6 +45,9 @@ func (m Marks) Mark(files *Set, key []byte, at Pointer, value Summary) error {
 	if word := &of.starts[bit/64]; *word&(1<<(bit%64)) == 0 {
 		*word |= 1 << (bit % 64)
 		of.sum += entrySum(key, at, value)
+	}
+	if first := &of.firsts[at.Offset()/skipBytes]; *first == 0 || at.Offset() < *first {
+		*first = at.Offset() + 1
 	}
 	return nil
 }

@@ -39,6 +39,9 @@ type Tally struct {
 func (s *Sweep) Visit(f *File, offset int64, visit func(at Pointer, key, value []byte) bool) error {
 	of := s.Marks[f.Number]
 	for wanted, more := of.next(offset); more; {
+		if wanted/skipBytes > offset/skipBytes {
+			offset = of.firsts[wanted/skipBytes] - 1
+		}
 		at := pointerTo(f.Number, offset, 0)
 		head, err := s.read(f, offset, binary.MaxVarintLen32)
 		if err != nil {

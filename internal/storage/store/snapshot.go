@@ -58,13 +58,17 @@ type Snapshot struct {
 }
 
 // Snapshot captures the shard, without copying its data.
-func (sh *Bank) Snapshot() *Snapshot {
-	sn := &Snapshot{shard: sh, bounds: sh.bounds, date: sh.date.Load(), misfits: &sh.misfits, sweep: history.Sweep{Marks: history.Marks{}, Pacer: pace.None{}}}
+func (sh *Bank) Snapshot() *Snapshot { return sh.SnapshotWithin(sh.bounds) }
+
+// SnapshotWithin may leave out all but some slots, and takes that much less time to capture and to read.
+func (sh *Bank) SnapshotWithin(slots topology.SlotRange) *Snapshot {
+	slots = topology.SlotRange{First: max(sh.bounds.First, slots.First), End: min(sh.bounds.End, slots.End)}
+	sn := &Snapshot{shard: sh, bounds: slots, date: sh.date.Load(), misfits: &sh.misfits, sweep: history.Sweep{Marks: history.Marks{}, Pacer: pace.None{}}}
 	sh.DrainBacklog()
 	sh.mu.Lock()
 	defer sh.mu.Unlock()
 	sh.eachSlot(func(s *slot) {
-		if s.frozen != nil || !s.active.empty() {
+		if slots.Has(s.number) && (s.frozen != nil || !s.active.empty()) {
 			sn.dirty = append(sn.dirty, s.capture())
 		}
 	})
@@ -75,12 +79,6 @@ func (sh *Bank) Snapshot() *Snapshot {
 	if sn.base != nil {
 		sn.files, sn.outcomes = sn.base.files.Files(), sh.holdOutcomes()
 	}
-	return sn
-}
-
-// From lets Chunk leave out the slots before one, which spares it their reading. It must come first.
-func (sn *Snapshot) From(first topology.Slot) *Snapshot {
-	sn.bounds.First = max(sn.bounds.First, first)
 	return sn
 }
 
@@ -179,7 +177,7 @@ func (sn *Snapshot) mark(from []byte) (next []byte, err error) {
 	}
 	rewritten := sn.rewritten(History)
 	var entryKey []byte
-	next, err = sn.base.somePointers(from, chunkMarks, func(key []byte, at pointer, of summary) error {
+	next, err = sn.base.pointersBefore(sn.bounds.End, from, chunkMarks, func(key []byte, at pointer, of summary) error {
 		if rewritten(slotOfKey(key), key[slotKeyBytes+1:]) {
 			return nil
 		}
