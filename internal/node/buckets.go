@@ -10,6 +10,7 @@ import (
 	"github.com/homestead-db/homestead/internal/node/config"
 	"github.com/homestead-db/homestead/internal/node/status"
 	"github.com/homestead-db/homestead/internal/storage/bucket"
+	"github.com/homestead-db/homestead/internal/sys/tick"
 )
 
 // versioningInterval is how often a node asks its buckets whether they keep what it deletes.
@@ -49,7 +50,7 @@ func (n *node) watchVersioning(ctx context.Context) {
 		n.versioning.Store(&answers)
 	}
 	ask()
-	every(ctx, versioningInterval, ask)
+	tick.Every(ctx, versioningInterval, ask)
 }
 
 // askVersioning keeps the last answer of a bucket that is down, which is reported in other ways.

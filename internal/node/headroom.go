@@ -13,6 +13,7 @@ import (
 	"github.com/homestead-db/homestead/internal/storage/anchor"
 	"github.com/homestead-db/homestead/internal/storage/headroom"
 	"github.com/homestead-db/homestead/internal/sys/openfiles"
+	"github.com/homestead-db/homestead/internal/sys/tick"
 )
 
 const (
@@ -45,9 +46,9 @@ type coordinator struct {
 	trouble string // as last logged
 	hung    bool
 
-	ballasted    bool
-	logScrub     logScrub
-	thriftyUntil time.Duration
+	ballasted               bool
+	logScrub                logScrub
+	thriftyUntil, weighedAt time.Duration
 }
 
 // startCoordinator returns once the disk's level is known.
@@ -57,12 +58,12 @@ func (n *node) startCoordinator() (stop func()) {
 	s.measure()
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
-	running.Go(func() { every(ctx, measureInterval, s.measure) })
-	running.Go(func() { every(ctx, measureInterval, n.frontier.advance) })
-	running.Go(func() { every(ctx, tendInterval, s.tend) })
-	running.Go(func() { every(ctx, tendInterval, n.store.Scrub) })
-	running.Go(func() { every(ctx, tendInterval, n.store.TendMemory) })
-	running.Go(func() { every(ctx, tendInterval, func() { s.reclaim(ctx) }) })
+	running.Go(func() { tick.Every(ctx, measureInterval, s.measure) })
+	running.Go(func() { tick.Every(ctx, measureInterval, n.frontier.advance) })
+	running.Go(func() { tick.Every(ctx, tendInterval, s.tend) })
+	running.Go(func() { tick.Every(ctx, tendInterval, n.store.Scrub) })
+	running.Go(func() { tick.Every(ctx, tendInterval, n.store.TendMemory) })
+	running.Go(func() { tick.Every(ctx, tendInterval, func() { s.reclaim(ctx) }) })
 	running.Go(func() { n.watchVersioning(ctx) })
 	n.tendBucket(ctx, &running)
 	return func() {
@@ -73,21 +74,12 @@ func (n *node) startCoordinator() (stop func()) {
 	}
 }
 
-func every(ctx context.Context, interval time.Duration, f func()) {
-	for ticks := time.Tick(interval); ; f() {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticks:
-		}
-	}
-}
-
 func (s *coordinator) weighStore() {
 	total, largest := s.store.Footprint()
 	s.storedBytes.Store(total)
 	s.shardBytes.Store(largest)
 	s.keptFiles.Store(int64(s.store.OpenFiles()))
+	s.weighedAt = s.Now()
 }
 
 func (s *coordinator) measure() {
@@ -111,8 +103,9 @@ func (s *coordinator) measure() {
 
 // tend does the work that may keep the disk busy for long.
 func (s *coordinator) tend() {
-	s.store.Probe()
-	s.weighStore()
+	if s.store.Probe(); !s.idle.Load() || s.Now()-s.weighedAt > idleReadInterval {
+		s.weighStore()
+	}
 	s.logScrub.step(s.node, s.Now())
 	if s.disk.Level() >= headroom.Tight {
 		s.thriftyUntil = s.Now() + thriftTime

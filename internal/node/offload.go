@@ -13,6 +13,7 @@ import (
 	"github.com/homestead-db/homestead/internal/data/layout"
 	"github.com/homestead-db/homestead/internal/storage/offload"
 	"github.com/homestead-db/homestead/internal/storage/store"
+	"github.com/homestead-db/homestead/internal/sys/tick"
 )
 
 const (
@@ -59,12 +60,12 @@ func (n *node) tendBucket(ctx context.Context, running *sync.WaitGroup) {
 		return
 	}
 	for range fileMovers {
-		running.Go(func() { every(ctx, tendInterval, func() { n.moveFiles(ctx, tier) }) })
+		running.Go(func() { tick.Every(ctx, tendInterval, func() { n.moveFiles(ctx, tier) }) })
 	}
 	running.Go(func() { n.tendClaim(ctx, tier) })
 	var sweptAt time.Time
 	running.Go(func() {
-		every(ctx, dueSweepInterval, func() {
+		tick.Every(ctx, dueSweepInterval, func() {
 			if !n.opening.done.Load() || n.founding.Load() == 0 || !tier.SweepDue() && time.Since(sweptAt) < sweepInterval {
 				return
 			}

@@ -14,8 +14,9 @@ import (
 	"github.com/homestead-db/homestead/internal/sys/poll"
 )
 
-// balanceInterval is how often the reactors' loads are weighed.
-const balanceInterval = 25 * time.Millisecond
+// balanceInterval is how often the reactors' loads are weighed. That looks at every shard of the cluster,
+// so a lone reactor does it only once it has done some work, or else at idleBalanceInterval.
+const balanceInterval, idleBalanceInterval = 25 * time.Millisecond, 500 * time.Millisecond
 
 // While writes keep beats, clients are looked at less often: after so long for each core that the shards
 // take, but within mostPatience. A wait below leastPatience would save no wake-up.
@@ -69,7 +70,8 @@ func (n *node) startBalancing() {
 		return n.host.NextBeat()
 	}
 	n.loop.afterPass = func(now time.Duration) {
-		if now-r.measuredAt >= balanceInterval && !r.moving {
+		idle := r.inUse.Load() == 1 && time.Duration(n.loop.effort.busy.Load()) < balanceInterval/5 && now-r.measuredAt < idleBalanceInterval
+		if now-r.measuredAt >= balanceInterval && !r.moving && (!idle || shuffled) {
 			n.balance(now)
 		}
 	}

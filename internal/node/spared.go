@@ -22,6 +22,7 @@ import (
 	"github.com/homestead-db/homestead/internal/storage/history"
 	"github.com/homestead-db/homestead/internal/storage/offload"
 	"github.com/homestead-db/homestead/internal/sys/atomicfile"
+	"github.com/homestead-db/homestead/internal/sys/tick"
 )
 
 // This file tells the bucket's sweep which objects other folders may need: see offload.Origin and offload.Claim.
@@ -84,7 +85,7 @@ func (n *node) disownClaim() {
 // tendClaim renews it until ctx ends. Before it is made, the other members may at any time say that the folder has been replaced.
 func (n *node) tendClaim(ctx context.Context, tier *offload.Tier) {
 	renewedAt, disowned := time.Now(), false
-	every(ctx, folderInterval, func() {
+	tick.Every(ctx, folderInterval, func() {
 		if !n.opening.done.Load() || n.founding.Load() == 0 {
 			return
 		}

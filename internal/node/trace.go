@@ -7,6 +7,7 @@ import (
 
 	"github.com/homestead-db/homestead/internal/core/stages"
 	"github.com/homestead-db/homestead/internal/sys/poll"
+	"github.com/homestead-db/homestead/internal/sys/tick"
 )
 
 const traceInterval = 250 * time.Millisecond
@@ -22,7 +23,7 @@ func (n *node) serveWriteTrace(w http.ResponseWriter, r *http.Request) {
 	defer trace.Stop()
 	var events []stages.Event
 	encoder := gob.NewEncoder(w)
-	every(r.Context(), traceInterval, func() {
+	tick.Every(r.Context(), traceInterval, func() {
 		events = trace.Take(events)
 		behind := n.behindHostClock()
 		for i := range events {

@@ -36,6 +36,9 @@ func (l *Ledger) Flights() int64 { return l.flights.Load() }
 // Rate returns the calls a second of all the node's leads, as local reads.
 func (l *Ledger) Rate() int64 { return l.rate.Load() }
 
+// AtRest reports whether the node has as many leads as are planned, and no calls for them.
+func (l *Ledger) AtRest() bool { return l.surplus.Load() == 0 && l.rate.Load() == 0 }
+
 // An Account is one replica's part of a Ledger.
 type Account struct {
 	ledger         *Ledger

@@ -16,6 +16,9 @@ const (
 	quiesceDelay = timing.Call + 3*timing.Beacon
 	// It is then ticked only every quiescentTickInterval, for its slow timers and to compare loads.
 	quiescentTickInterval = time.Second
+	// Once it has had none for dormancyDelay, which outlasts those timers, it skips all but one in dormantTicks of them, unless
+	// its node may have to give leads away.
+	dormancyDelay, dormantTicks = 10 * time.Second, 8
 )
 
 // A rest is a shard's quiescence. The shard's lock guards the contacts while it is quiescent, as the host's
@@ -76,9 +79,10 @@ func (h *Host) wakeAll() {
 
 // repeats are a part's work for its quiescent replicas.
 type repeats struct {
-	beaconAt, wakeAt time.Duration
-	beacons, waking  bool // in this tick
-	batches          []repeatBatch
+	beaconAt, wakeAt, wakeAllAt time.Duration
+	beacons, waking             bool // in this tick
+	wakingAll                   bool // even those that are dormant
+	batches                     []repeatBatch
 }
 
 type repeatBatch struct {
@@ -95,12 +99,16 @@ func (p *Part) beginRepeats(now time.Duration) {
 	if r.waking = soon >= r.wakeAt; r.waking {
 		r.wakeAt = p.grid.next(quiescentTickInterval, soon)
 	}
-	r.waking = r.waking || len(p.host.cells) > 0 && !p.host.diskAtEase()
+	if r.wakingAll = soon >= r.wakeAllAt; r.wakingAll {
+		r.wakeAllAt = p.grid.next(dormantTicks*quiescentTickInterval, soon)
+	}
+	mayGiveLeads := r.waking && (p.fitness.Suspect() || !p.host.leads.AtRest())
+	r.wakingAll = r.wakingAll || mayGiveLeads || len(p.host.cells) > 0 && !p.host.diskAtEase()
 }
 
 // repeat stands in for a quiescent shard's tick, and reports whether it could.
 func (p *Part) repeat(s *shard) bool {
-	if p.repeats.waking {
+	if r := &p.repeats; r.wakingAll || r.waking && s.tickedAt-s.workedAt < dormancyDelay {
 		return false
 	}
 	s.mu.Lock()

@@ -12,6 +12,7 @@ import (
 	"github.com/homestead-db/homestead/internal/redis/admission"
 	"github.com/homestead-db/homestead/internal/redis/inbound"
 	"github.com/homestead-db/homestead/internal/sys/poll"
+	"github.com/homestead-db/homestead/internal/sys/tick"
 )
 
 // While a process stands still, its clients give up, send their requests elsewhere and go on. What they
@@ -124,7 +125,7 @@ type door struct {
 
 // accept waits for a connection, but not for longer than a beat.
 func (d *door) accept(s *Server) (net.Conn, error) {
-	_ = d.SetDeadline(time.Now().Add(beatInterval))
+	_ = d.SetDeadline(time.Now().Add(tick.Until(beatInterval)))
 	if at := s.resumedAt(poll.Now()); at != d.cleared && !readable(d) {
 		d.cleared = at
 	}
