@@ -109,7 +109,12 @@ func timeBackup(b *testing.B, url string) {
 		w.fault("start", wiped)
 		w.awaitReady()
 	})
-	onNodes := fmt.Sprint("--on-nodes=", *onNodesFlag)
+	bulk := func(args ...string) []string {
+		if *onNodesFlag {
+			return append(args, "--on-nodes")
+		}
+		return args
+	}
 	run := func(label string, amount int, unit, want string, args ...string) {
 		var done *tool
 		w.timeStep(label, amount, unit, func() {
@@ -121,12 +126,12 @@ func timeBackup(b *testing.B, url string) {
 		fmt.Printf("  the command's CPU: %.1f s, and memory: %d MB\n", (done.ProcessState.UserTime() + done.ProcessState.SystemTime()).Seconds(),
 			done.ProcessState.SysUsage().(*syscall.Rusage).Maxrss>>10)
 	}
-	run("backup", size, "MB", "has every write", "backup", "create", onNodes, "--to", url)
+	run("backup", size, "MB", "has every write", bulk("backup", "create", "--to", url)...)
 	run("one user's restore", 50, "keys", "Restored 50 keys", "restore", "--from", url, "--partition", "42", "--at", "latest", "--replace")
 	w.must(source.Stop())
 	w.must(os.RemoveAll(options.Dir))
 	w = open(b, devtest.Start(b, options).ManifestPath())
-	run("whole restore", size, "MB", fmt.Sprint("Restored ", keys, " keys"), "restore", onNodes, "--from", url)
+	run("whole restore", size, "MB", fmt.Sprint("Restored ", keys, " keys"), bulk("restore", "--from", url)...)
 	w.expectKeys(usEast, keys, 0)
 }
 
@@ -200,6 +205,29 @@ func BenchmarkSplit(b *testing.B) {
 		w.expectTool(true, "The cluster has 2 shards.", "shards", "split", "--addr", w.addr(usWest), "--to", "2")
 	})
 	fmt.Printf("from the opening to the end: %.1f s\n", w.loggedAt("a new shard is done").Sub(w.loggedAt("a new shard is serving")).Seconds())
+}
+
+// BenchmarkManyNodes founds 96 nodes with 512 shards, leaves them idle, and kills a region. It needs 20 GB. Run it with -benchtime 1x.
+func BenchmarkManyNodes(b *testing.B) {
+	const shards, settleTime, idleTime = 512, 35 * time.Second, 16 * time.Second
+	devtest.Binary(b)
+	began := time.Now()
+	w := open(b, devtest.Start(b, dev.Options{Dir: b.TempDir(), Nodes: 24, Shards: shards, MemoryBytes: 256 << 20}).ManifestPath())
+	fmt.Printf("ready after %.1f s, and %.0f s of CPU\n", time.Since(began).Seconds(), w.nodesSeconds())
+	time.Sleep(settleTime)
+	spent := w.nodesSeconds()
+	time.Sleep(idleTime)
+	fmt.Printf("idle on %.2f cores\n", (w.nodesSeconds()-spent)/idleTime.Seconds())
+	var keys []string
+	for _, key := range load.KeysOfShards(usWest+"/", shards) {
+		keys = append(keys, string(key))
+	}
+	began = time.Now()
+	w.fault("kill", usWest)
+	w.eventually("writes", func() error {
+		return w.pipeline(usEast, keys, func(key string) []any { return []any{"SET", key, 1} }).err
+	})
+	fmt.Printf("a dead region's users in every shard are written after %.2f s\n", time.Since(began).Seconds())
 }
 
 // loggedAt returns when some node logged a message.
