@@ -132,6 +132,9 @@ func (w *Window[T]) hasRoom(c class) bool {
 	return bytes <= w.all.bytes+slackBytes
 }
 
+// Earned returns the bytes that have been confirmed within the last round trip, and the time that may be spent in queues.
+func (w *Window[T]) Earned() int { return w.all.bytes }
+
 // Admits reports whether a write may go now. One that has stood in its line need not do so again.
 func (w *Window[T]) Admits(bytes int, lined bool) bool {
 	c := classOf(bytes)

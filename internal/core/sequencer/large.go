@@ -7,6 +7,7 @@ import (
 	"github.com/homestead-db/homestead/internal/core/call"
 	"github.com/homestead-db/homestead/internal/core/flow"
 	"github.com/homestead-db/homestead/internal/core/lane"
+	"github.com/homestead-db/homestead/internal/data/command"
 )
 
 // An ordered write holds up its lane until it has crossed to another region, and cannot be
@@ -21,9 +22,16 @@ type Cargo struct {
 
 func (c Cargo) large() bool { return max(c.EntryBytes, c.ReplyBytes) >= lane.LargeBytes }
 
+// gauged reports whether a task's links have to be measured. A copy that has just had several such steps confirmed
+// knows better than a probe, which one lost packet would make look a hundred times too slow.
+func (s *Sequencer) gauged(t *task) bool {
+	const provingSteps = 4
+	return t.cargo.large() && (t.Request.Program.Mode != command.Split || s.room.Earned() < provingSteps*t.cargo.EntryBytes)
+}
+
 // awaitsLinks reports whether a task that has shown its cargo is not worth running again yet.
 func (s *Sequencer) awaitsLinks(t *task) bool {
-	if !t.cargo.large() {
+	if !s.gauged(t) {
 		return false
 	}
 	verdict, _ := s.Regions.Clear(t.from, t.cargo, t.deadline, false)
@@ -38,7 +46,7 @@ func (s *Sequencer) weigh(t *task, bytes int) (verdict flow.Verdict, cause strin
 			t.cargo.EntryBytes += len(t.loggedPart(s.result.Reply))
 		}
 	}
-	if !t.cargo.large() || s.tx.Err() != nil {
+	if !s.gauged(t) || s.tx.Err() != nil {
 		return flow.InTime, ""
 	}
 	return s.Regions.Clear(t.from, t.cargo, t.deadline, true)
