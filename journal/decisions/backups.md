@@ -54,4 +54,5 @@ A mark in the stream alone would be lost in a gap. So an erasure leaves a tombst
 - A partition that the log has changed goes through a store in memory, for 8 µs. That makes a log of 500,000 one-key partitions 18 times slower to read than their copy. It is still faster than a cluster takes them.
 - The commands took four shards at a time, and `backup create` left one node in three idle, as its rotation often fell on the leader. They now take two for each core, within a quarter of the memory, and each shard's second planned replica. A copy also has two parts under way, in the same memory. With 1.5 GB in six shards, on twenty crowded cores, a backup from three nodes ran at 318 MB/s, and a restore into each of six at 144 MB/s. The changes were not timed apart, nor against S3. One machine still carries all the bytes, unless `--shards` shares them, or `[backup]` has the nodes do the work.
 - With one shard, of 0.3 and of 1.5 GB, a backup ran at 94 and 116 MB/s in 377 and 369 MB, and a restore at 45 and 53 MB/s in 343 and 367 MB. So neither command's memory grows with the data. **That restore misses the aim of 100 MB/s.** The nodes averaged under half a core each. The likely limit is the one reactor that runs the shard on its leader, but that has not been traced. A shard of 5 GB did not fit in memory six times.
+- That was later traced, and it was no reactor: see [backups and restores on the nodes](work-on-the-nodes.md).
 - One user's restore reads all of their shard's log since its copy. Merging old segments into sorted runs would bound that, and was not built.

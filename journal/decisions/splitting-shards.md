@@ -132,15 +132,45 @@ The copies last three or four seconds, of which the window takes half a second t
 
 **An export or a single backup** now waits only for the new shards whose slots its parents' logs have closed.
 
+## Copying in parts
+
+The copy of a shard started again if the node that read its snapshot died. The cost had been put at 100 s for 20 GB, which forgot that the child first deletes what it has, at 35,000 keys a second: up to eight minutes more.
+
+| Option | Against it |
+|---|---|
+| Go on in another node's snapshot | History lies in the order of each replica's own files. |
+| Apply only the deletions since the first snapshot, and copy a second over it | It spares the deleting, but not the copying. |
+| **A snapshot for each eighth of the slots** | The files of `ONCE` ids are read eight times. |
+
+The child stores how many of its slots are whole. Before each part it gets the entries of those, exactly up to that part's snapshot, so all that it has is as of one cursor. A new mover deletes and repeats one part at most, and the parent's log has to last for only one. The model is unchanged: to a partition in a whole slot, the later parts are the stage in which it follows the entries.
+
+I had expected history's files to be read eight times too. But each checkpoint writes its values by slot, so a sweep that skips 64 KiB without a marked entry reads little more than its part. A part's snapshot first captured every slot's memtable, in 5 ms on the reactor, and now takes 1.5.
+
+## Under the shop's load
+
+The earlier figures were of links without loss. `BenchmarkSplit` now has the shop's links, which lose a packet in 2,000, and its load at 20,000 operations a second on the one shard. These runs had 300 MB, and sixteen cores of a busy host. Each is one run, with the changes above it. The rates count the shop's own 40 MB, and the ramp of the first half second.
+
+| | Copy | Write p99 of keys that stay | Their read p99 | Longest wait of a key that moves |
+|---|--:|--:|--:|--:|
+| Before the order | | 68 ms | 0.6 to 1.2 ms | |
+| One snapshot | 24 MB/s | 76 ms | 3.7 ms | 0.92 s |
+| Eight parts | 30 MB/s | 95 and 99 ms | 11 and 13 ms | 0.95 s |
+| The lane's window allows for a lost packet, and the mover's narrows once in a round | 35 MB/s | 94 ms | 19 ms | 0.94 s |
+| A copy that is under way needs no probe | 54 MB/s | 161 ms | 38 ms | 0.94 s |
+
+One in six steps of 512 KiB loses a packet, and those behind it wait too. The lane's window took that for a queue, and shrank. The mover's was halved by each late step, so one clump closed it. And a probe that lost a packet measured 2 MB/s, which held the copy up for 1.5 s.
+
+## Seeds that had stalled
+
+- Seed 177 with a market, at d23c832f, still stalls there, and passes with nothing but the fix for [a stand-in that dropped its progress](../bugs/events/a-stand-in-dropped-its-progress.md).
+- Six of 16,000 stalled at bc403bae, the tree that first had splits: 5010161, 5010488, 5014451, 5015248, 5015359 and 5017756. They still do there, and none of them draws a split. Two wait for a region's removal, two for a sound copy of damaged data, one for an owner and one for folders. Their causes in that tree were not traced further.
+
 ## What is left
 
 - In a shard that has ever lost data, a replica that restarts after the order refuses the moving half until the child has started. It cannot tell [which came first](../bugs/folders/splits-after-a-loss.md#the-second-fix).
-- The copy of a shard starts again if the node that reads its snapshot dies. That wastes at most 100 s for a shard of 20 GB. Copying in ranges of slots would let it resume, but history lies in the order of its files, which each range would have to read through again.
 - The command asks for room for half of all data, though only a few shards are copied at once.
-- Nodes restart to make room, so clients' connections are closed once.
+- Nodes restart to make room, so clients' connections are closed once. A client that never dials again, such as a bare socket in a script, therefore fails.
 - The old copy is deleted one step at a time, at 35,000 keys a second.
-- Six of 16,000 seeds of all kinds stalled in the tree that first had splits, and none has been traced.
-- With a market, seed 177 of d23c832f stalls a cell's move. The parent had lost data on an order, the log of its pump on duty did not go back far enough, and the stored progress crept on by an entry every few seconds. So the feeds neither caught up nor declared a gap. It has not been traced. A fault of that kind, in which a stand-in dropped its progress, has since been fixed without any split.
 - If every log is lost after the close, the copy starts again with the range closed.
 - `start-empty` in the second before a child starts dates a loss of data, though there was none. Older tokens then get `BADTOKEN` there.
 - A gateway of a cluster that has been split three times starts twice, as it has no disk to remember that on.

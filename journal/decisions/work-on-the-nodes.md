@@ -1,0 +1,50 @@
+# Backups and restores on the nodes
+
+## The problem
+
+`backup create` and `restore` passed every byte through one machine. `[backup]` already spreads its copies, but nothing did so for a restore. A machine with 10 Gbit/s reads 2 TB twice in an hour at best, and 20 TB in ten, however many nodes wait for it. `--shards` lets an operator share the work by hand, but needs that many machines with the keys, and nobody takes over from one that dies.
+
+## Options
+
+Only the last was built.
+
+| Option | Against it |
+|---|---|
+| The same command on many machines, which claim shards in the note | The operator still has to find the machines, and run it on each. |
+| A `[restore]` table in the new cluster's description | The nodes would have to agree on who raises the fence, picks the moment and finishes. It also adds a setting that must be removed again. |
+| Each node runs the whole command for some shards | Each signs the note as a run of its own, so one that dies needs `--others-stopped`. Each also lists every shard to find the moment. |
+| **The command decides, and gives a node one shard's bulk** | The keys travel to the nodes, so it needs a flag. |
+
+A task is started and then polled through `HS.ADMIN`. It stores nothing, and ends when the polls do.
+
+- **A backup's task** stores a snapshot that the command has opened on that node. The command follows the log and finishes the generation, as before.
+- **A restore's task** reads or writes one shard. Each poll brings the deadline of the command's own lease, so a node that is paused is no different from a connection of the command's that was given up. The restore then ends only after that deadline. The command notes the progress, and keeps the counts as of each note, so they stay exact when another node goes on.
+
+Nodes have only hashes of passwords, and a client may need a certificate, so a node cannot log in to the cluster. It gets a socket pair to its own server instead, signed in as whoever gave the order. Rights, admission and the audit trail thus apply unchanged. It also uses the command's keys to the bucket and never its own, so an order borrows no right from it.
+
+A node writes through its own region, so a user whose home is elsewhere is moved there afterwards. That is one small entry, in place of the one that only confirmed the home.
+
+## A single shard
+
+A restore of one shard ran at 53 MB/s, and its leader's reactor had been suspected. That was a quarter busy. The writer had 6 MB in flight, and a write whose first lane is another region's takes two round trips. It also drained its pipelines after each 64 MB, to send the users' later steps.
+
+These are of 624 MB in two regions 60 ms apart, on sixteen cores of a busy host. Each is one run, and leaves out the second that it takes to read the backup first.
+
+| | By the command | On a node |
+|---|--:|--:|
+| Before | 63 MB/s | 41 MB/s |
+| 26 MB in flight | | 48 MB/s |
+| The same, and no draining | 76 MB/s | 80 MB/s |
+| 20 MB in flight, and each user's next step as soon as the last is answered | 109 MB/s | 91 MB/s |
+
+The first figure for a node is of 800 MB.
+
+## What is left
+
+- The command's own requests wait a minute for a paused node that leads the note's shard, as before. The tasks' lease runs out meanwhile, so they wait too.
+- A restore reads the backup twice, unless `--skip-verify` is given.
+- Only one region's nodes take tasks, as a bucket charges for bytes that leave its own.
+
+## Tests
+
+`TestNodesBackUpToAFolderAndRestoreThoughSomeFail`, `TestNodesUseTheCommandsKeysToS3`, `TestATaskRunsInItsTurnAndOnlyWhileItIsPolled` and `TestAnInnerConnectionHasTheRightsOfItsOperator`.
