@@ -39,6 +39,7 @@ func (rs *remains) landed(key orderKey) {
 // turn starts a new leg.
 func (rt *route) turn(to target, now time.Duration) {
 	l := rt.leg
+	rt.putBack(rt.fences.release()) // as what has held them may not bar the new way
 	rt.leg = &leg{rt: rt, target: to, heardAt: now, sent: ring.From[slot](l.sent.End())}
 	rt.former, l.streams = append(rt.former, l), make(map[orderKey]*remainder)
 	for number, s := range l.sent.All() {

@@ -51,3 +51,19 @@ func TestStreamsKeepTheirOrderThroughTwoHandovers(t *testing.T) {
 	r.answer(a, call.Result{})
 	r.expectSent(first, "a2")
 }
+
+func TestACallThatAStrayHasHeldUpGoesFirstOnceTheWayLeadsToItsCell(t *testing.T) {
+	r := newRig(t)
+	r.lead(first, 1)
+	stray := r.submit(call.Write, "stray")
+	r.expectSent(first, "stray")
+	r.failOver()
+	r.expect(stray, call.Unknown)
+	r.submit(call.Write, "held")
+	r.expectSent(abroad)
+
+	r.lead(second, 2)
+	r.pass(tick)
+	r.submit(call.Write, "later")
+	r.expectSent(second, "held", "later")
+}
