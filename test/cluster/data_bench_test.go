@@ -155,7 +155,10 @@ func BenchmarkSplit(b *testing.B) {
 	load := w.startTool(b.TempDir(), "bench", "--cluster", cluster.ManifestPath(), "--workload", path, "--rate", fmt.Sprint(*shopRateFlag),
 		"--users", "20000", "--seconds", "1200", "--warmup", "1s", "--await-saving=false", "--share-cores")
 	load.await("warm-up")
-	go load.await("")
+	go func() {
+		for load.messages.Scan() { // or else it would block
+		}
+	}()
 
 	watch := func(label string, until func()) {
 		ctx, stop := context.WithCancel(b.Context())
