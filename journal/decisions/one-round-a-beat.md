@@ -44,7 +44,7 @@ One runner had [been refused](rounds.md#beats-from-each-pairs-slack), since only
 
 A leader applied all that had become final before it acknowledged anything. It now applies only its own lanes at once, and the others in slices of 0.2 to 1 ms, but not while a sync waits for the rest of its round. In the run above, the US writes' 98th percentile was 88.5 ms against 96.1, which is within that host's noise.
 
-Code may expect a leader to have applied all that it can. So nothing is put off past a tick, the lead, or any record but a batch, or while a lane changes hands. Besides the usual seeds, 400 ran with slices skipped at random for milliseconds, and passed. In a burst half of the entries are still applied at a tick.
+Code may expect a leader to have applied all that it can. So nothing is put off past a tick, the lead, or any record but a batch, or while a lane changes hands. Besides the usual seeds, 400 ran with slices skipped at random for milliseconds, and passed. That missed [a bug](../bugs/replication/successor-behind-its-predecessor.md), so followers are now told of no commit that is put off. In a burst half of the entries are still applied at a tick.
 
 Keeping the shards together was not timed alone. Splitting at 59% busy in place of 88% cost about 12% more in the burst, in one spell.
 

@@ -76,7 +76,7 @@ func (r *reactor) turn() {
 		l.failf("%s spins", l.node.Name)
 	}
 	work := l.sluggish(l.slowness.work)
-	r.busyUntil, l.worked = l.now+work+l.sluggish(l.slowness.turn), l.worked+work
+	r.busyUntil, l.worked = l.toil.busyUntil(l)+work+l.sluggish(l.slowness.turn), l.worked+work
 	if wait < time.Hour {
 		r.wake(time.Duration(float64(max(0, wait))/l.rate) + microsecond)
 	}
