@@ -23,7 +23,7 @@ const (
 
 	// It then sheds load until it has refused nothing for sheddingTime: whatever has found no room within graceTime
 	// of its arrival, and whatever has waited for staleTime. The gap lets requests through that were only
-	// behind those of a full window. Reads from memory have their own rule: see standing.go.
+	// behind those of a full window. A read from memory costs no more than its refusal, and is never shed.
 	sheddingTime = 500 * time.Millisecond
 	graceTime    = 100 * time.Millisecond
 	staleTime    = 300 * time.Millisecond
@@ -72,7 +72,6 @@ type Backlog struct {
 	// Flooded says that the window of its last call was.
 	Flooded bool
 
-	standing      standing
 	shedUntil     time.Duration
 	shedColdUntil time.Duration // for reads that need the disk
 	liveUntil     time.Duration // see YieldsSeats

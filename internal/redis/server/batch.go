@@ -12,7 +12,6 @@ import (
 	"github.com/homestead-db/homestead/internal/data/command"
 	"github.com/homestead-db/homestead/internal/data/engine"
 	"github.com/homestead-db/homestead/internal/redis/access"
-	"github.com/homestead-db/homestead/internal/redis/admission"
 	"github.com/homestead-db/homestead/internal/redis/library"
 	"github.com/homestead-db/homestead/internal/redis/session"
 )
@@ -69,19 +68,16 @@ func (c *conn) runBatch(buf []byte) (size int) {
 		c.passesMany = len(b.passed.batches) > 0
 	}
 	c.parser.Reset(c.parser.Limits) // which may have begun on the first
-	cut := !c.wrote.Load() && c.input.CutsReads(c.now)
-	if !cut {
-		c.passOn()
-	}
+	c.passOn()
 	for i, next, lookedUp := 0, 0, 0; i < len(b.requests) && c.right != 0 && !c.stopped.Load(); i = next {
 		r := &b.requests[i]
-		if next = i + 1 + r.parts; next > lookedUp && !cut {
+		if next = i + 1 + r.parts; next > lookedUp {
 			lookedUp = min(max(next, i+call.MaxLookups), len(b.requests))
 			c.lookUp(b.requests[i:lookedUp])
 		}
 		size += r.size
 		b.behind = buf[size:]
-		if c.count(r.size); cut && !c.cutRead(r) || !cut && !c.readWithoutCall(b.requests[i:]) {
+		if c.count(r.size); !c.readWithoutCall(b.requests[i:]) {
 			b.cleared = false
 			c.run(r.args)
 		} else if w.untimed++; len(w.out) >= flushBytes || next == len(b.requests) {
@@ -211,14 +207,6 @@ func (c *conn) readPlain(r *request) bool {
 	w.tally.Of(spec).Calls++
 	c.sample(&r.key)
 	return true
-}
-
-// cutRead refuses a request, if it is a plain read.
-func (c *conn) cutRead(r *request) (refused bool) {
-	if refused = r.spec != nil && r.parts == 0 && c.mayReadPlain(r); refused {
-		c.refuse(shape{readOnly: true}, admission.Backlog.Cause())
-	}
-	return refused
 }
 
 func (c *conn) mayReadPlain(r *request) bool {
