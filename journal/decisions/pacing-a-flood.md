@@ -58,9 +58,25 @@ The last row's writes a second were 6% more than the third's. Its onset reached 
 
 **As it is now,** one run of 24 s at 470,000 served 1.06 in writes and all reads. Admitted reads and writes had p99s of 262 and 1,268 ms, and 51 and 274 without the first 6 s. The host's other work was heavier than above, and the calm seconds already had read p99s of 9 ms. Eight of the twelve nodes were paced.
 
+## A node that refused answered a sixth as much
+
+On 48 machines, one node that had answered 15,000 writes a second fell to 2,300 while its host took a third of its time. It refused 55,000 attempts a second, with 0.7 cores idle. Another sat at 10,800 against 17,000.
+
+The first guess was the pace, and the second node was indeed at its floor of 65%. But the first had only about 500 writes under way, which took 200 ms each. Its commits and its partner's alone took that long. The [strained window](process-window.md) allows a round trip and 150 ms, and shrinks to its 128 spare seats if every answer is later. Refusing saved nothing, as each write came back about four times.
+
+| Change | In the model, of capacity | Cost |
+|---|---|---|
+| Seats are also earned by the best recent rate, over 200 ms. That rate no longer fades while calls are refused. | With 170 ms added to each answer, 93% or more, against 50% with the next row's fault as well | A node that has truly become slower has the shards' queue of 300 ms, not 150 |
+| A pace that leaves the queue standing for 2.5 s is given up for a minute | 98%, against 66% | Those 2.5 s each minute |
+| The floor rises as the excess falls, to 90% at a fifth too much | Not run apart | A mild flood is not made quick |
+
+With fading left on, the best rate followed the answers down, and would have halved in 35 s.
+
+The onset is back at 1.3 s, from 4.5. What tells a stand-in from a flood is that its new calls are first stuck for a second, behind the takeover. A flood's are never under way for that long. So 64 calls that are 0.9 s old put any flood off for 3 s. A first try compared the calls under way with the best rate, but a flood's own queue passed that test.
+
 ## What is left
 
-- **The onset.** A flood is recognized after 4 s, and again each minute, and its queue takes another second to drain. Those writes wait a second, and are well over 1% of all. So the aims are met at best between onsets. A quicker onset would take a stand-in's first seconds for one.
+- **The onset.** A flood is recognized after 1.3 s, and again each minute, and its queue takes another second to drain. Those writes wait a second, and are over 1% of all. So the aims are met at best between onsets. A quicker onset could not know what the long queue carries.
 - A load of up to a fifth over what can be carried keeps the long queue, and its reads are slow.
 - A flood of disks or links, beside idle processors, keeps the queue of 300 ms.
 - A pool whose connections both read and write gains nothing from the line.

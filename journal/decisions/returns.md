@@ -129,3 +129,17 @@ One run of `shop.json` at 200,000 on twenty shared cores, with eu-north dead for
 It was the sources. In a later run, every pass of over 6 ms and every fetch was logged. As the pace rose, fetches grew to 4 MiB, and each took its source's reactor up to 10 ms to decode and send. The slow reads were in that region and that second. A fetch is now 1 MiB at most, unless its lane needs more to outrun its writes.
 
 Copying a shard where that is less work than its missed entries has not been built, as it seldom is. A node misses at most `kept_log`, 2 GiB by default, and is sent copies beyond that. A Larkspur node has 240 GB. In the run above, 13 s away were 230 MB of entries, and the data was more. So a copy wins only for a cluster with little data and a far larger `kept_log`. It would also freeze the cell, and need room for the data twice.
+
+## The node that started first
+
+On 48 machines, the returning region refused 45,000 attempts a second for 15 s after its callers were back, nearly all on one node. That had opened its data 0.3 s before its neighbour, and won its four elections too. The neighbour was then warming its cache for 45 s, and no lead goes to a member that is. But the holder was as cold. Nodes with four to six leads refused nothing.
+
+While a cell leaves its calls to a stand-in, a handover costs nobody anything. So the lead now goes to the planned node at once, however cold or busy that is. Each replica tries that only once, or a sick node would keep getting it. It has not been run on those machines.
+
+Holding the lanes back until the cache is warm would have left the stand-in, which was refusing too, with both regions for 30 s longer.
+
+## Writes to a region that is still reading its disks
+
+Those were confirmed only after 3.4 and 4.8 s on rented machines, where 3 are allowed. They go through the stand-in, and are then held for 1.24 s, as no local leader can yet raise its floors. On a quiet host, with the opening made to take 6 s, the first were confirmed after 1.51 s of the 1.75 that a call has. Those machines' p99 was 0.3 s above the trip, so we take it that some attempts ran out of time: 1.75 and 1.5 make 3.3.
+
+The hold could be dropped if two members said that they have no replica open. But a router that has just started may know an old list of members, and the new ones may be serving. That needs a model, and was not built. Callers who wait for `/servingz` meet none of this.
