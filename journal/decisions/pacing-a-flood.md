@@ -67,12 +67,25 @@ The first guess was the pace, and the second node was indeed at its floor of 65%
 | Change | In the model, of capacity | Cost |
 |---|---|---|
 | Seats are also earned by the best recent rate, over 200 ms. That rate no longer fades while calls are refused. | With 170 ms added to each answer, 93% or more, against 50% with the next row's fault as well | A node that has truly become slower has the shards' queue of 300 ms, not 150 |
-| A pace that leaves the queue standing for 2.5 s is given up for a minute | 98%, against 66% | Those 2.5 s each minute |
+| The delay that 2 s at the least pace leave becomes the base. If that is over half of the queue, the pace is given up for a minute. | 98%, against 66% | Those 2 s each minute |
 | The floor rises as the excess falls, to 90% at a fifth too much | Not run apart | A mild flood is not made quick |
+
+The second rule first gave up on any queue that stood. But with six nodes on one core, a pace that left writes slow had brought the median read from 800 ms to under 70. Once it was given up, that went back to 900.
+
+On real processes the gain is small where processors are truly full. Twelve nodes on five cores, each stalled for 30% of the time, refused 39% of the shop's burst against 42%, and the read p99 was 466 ms against 219. That was with the first form of the rule. A robbed machine with idle cores has not been run again.
 
 With fading left on, the best rate followed the answers down, and would have halved in 35 s.
 
 The onset is back at 1.3 s, from 4.5. What tells a stand-in from a flood is that its new calls are first stuck for a second, behind the takeover. A flood's are never under way for that long. So 64 calls that are 0.9 s old put any flood off for 3 s. A first try compared the calls under way with the best rate, but a flood's own queue passed that test.
+
+## Reads that nearly fill the processors
+
+`flood_makes_reads_wait.py` doubles the reads too, on three cores. It asks for one second with a median read under 100 ms, and gave 132.
+
+| Trial | Result |
+|---|---|
+| "Cut a reading connection's standing queue": refuse old reads without a lookup, as CoDel would | No gain, and taken out. The generator keeps at most 16,384 requests in a pipeline, so no connection lags by the 900 ms that tell overload from a stall. From a lower lag, callers that wait for their answers would be refused too. |
+| Passes of up to 30 ms for clients, and seven parts in eight for readers | In five pairs of runs on a crowded host, the median read was lower in four. At the highest rate all reads were served, against two thirds, for half of the writes. Not kept, as commits would wait as long. |
 
 ## What is left
 

@@ -25,9 +25,10 @@ const (
 	// It ends once they are within that rate, or none has met the pace for calmTime. In case that rate was measured at a bad
 	// moment, it also has to begin anew after floodTime.
 	calmTime, floodTime = 500 * time.Millisecond, time.Minute
-	// If the queue stands for vainTime even at the least pace, something else makes it, such as a machine that stalls. The pace
-	// then only costs answers, and is not tried again for floodTime.
-	vainTime = 2500 * time.Millisecond
+	// What is left of the queue after trialTime at the least pace is made by something else, such as a machine that stalls, and
+	// becomes the base. If that is over half of it, or under leastYield of that pace is answered, the pace only costs answers.
+	// It is then not tried again for floodTime.
+	trialTime, leastYield = 2 * time.Second, 0.8
 
 	// While a queue of floodDelay stands on full processors, the pace is what drains that in floodDrainTime. It is then below
 	// the answers' rate by at least leastCut, and at most mostCut. It keeps leastPace of the best rate, and gives up
@@ -55,8 +56,9 @@ type flood struct {
 	// queuedFor grows with the time in which a queue of onsetDelay stands, and shrinks with any other.
 	queuedFor time.Duration
 	base      time.Duration // of the answers' delays
-	// vainFor does the same with the time at the least pace, and no flood begins before barredUntil.
-	vainFor, barredUntil time.Duration
+	// leastFor does the same with the time at the least pace, and firstQueue is what stood as the flood began.
+	leastFor, firstQueue time.Duration
+	barredUntil          time.Duration
 
 	credit                     float64 // calls
 	beganAt, creditedAt, metAt time.Duration
@@ -177,12 +179,12 @@ func (f *flood) advance(full func() bool, now time.Duration) {
 	least := max(leastPace*f.best, f.best-mostWaived*max(offers-f.best, 0))
 	switch {
 	case f.lasts.Load():
-		if f.steer(full(), pacedAnswers, least, standing-f.base); f.pace > least {
-			f.vainFor = max(f.vainFor-span, 0)
-		} else if f.vainFor += span; f.vainFor >= vainTime {
+		f.steer(full(), pacedAnswers, least, standing-f.base)
+		helps := f.judgePace(answers, least, standing, span)
+		if !helps {
 			f.barredUntil = now + floodTime
 		}
-		f.lasts.Store(offers > f.best && now-f.metAt < calmTime && now-f.beganAt < floodTime && f.vainFor < vainTime)
+		f.lasts.Store(helps && offers > f.best && now-f.metAt < calmTime && now-f.beganAt < floodTime)
 	case standing-f.base <= onsetDelay || span > floodRounds*floodRound:
 		f.queuedFor = max(f.queuedFor-span, 0)
 	case now < f.barredUntil:
@@ -190,10 +192,25 @@ func (f *flood) advance(full func() bool, now time.Duration) {
 	case !full() || f.queuedFor < onsetTime || offers <= leastExcess*f.best:
 		f.queuedFor = min(f.queuedFor+span, onsetTime)
 	default:
-		f.beganAt, f.creditedAt, f.metAt, f.credit, f.queuedFor, f.vainFor = now, now-burstTime, now, 0, 0, 0
+		f.beganAt, f.creditedAt, f.metAt, f.credit, f.queuedFor = now, now-burstTime, now, 0, 0
+		f.leastFor, f.firstQueue = 0, standing
 		f.steer(true, answers, least, standing-f.base)
 		f.lasts.Store(true)
 	}
+}
+
+// judgePace follows each round's steering, and reports whether the pace is worth keeping.
+func (f *flood) judgePace(answers, least float64, standing, span time.Duration) (helps bool) {
+	if f.pace > least {
+		f.leastFor = max(f.leastFor-span, 0)
+		return true
+	} else if f.leastFor += span; f.leastFor < trialTime {
+		return true
+	}
+	if helps = standing <= f.firstQueue/2 && answers >= leastYield*least; helps {
+		f.leastFor, f.base = 0, standing
+	}
+	return helps
 }
 
 func (f *flood) steer(full bool, answers, least float64, queue time.Duration) {

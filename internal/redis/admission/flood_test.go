@@ -119,11 +119,14 @@ func TestARobbedMachineKeepsItsThroughput(t *testing.T) {
 	}
 }
 
-func TestAPaceThatShortensNoQueueIsGivenUp(t *testing.T) {
-	p, s := newProcess(20, 0)
-	p.crowd()
-	s.rate = 40
-	p.run(5*time.Second, s)
-	p.run(30*time.Second, s)
-	s.expect(t, 29_500*20, time.Second)
+// The least pace leaves a delay that no pace can shorten. Only if that is short is the rest of the queue worth cutting.
+func TestAPaceDoesNotStayAtItsLeastInVain(t *testing.T) {
+	for lag, longest := range map[time.Duration]time.Duration{80 * ms: 200 * ms, 200 * ms: time.Second} {
+		p, s := newProcess(20, 0)
+		p.crowd()
+		s.rate, p.lag = 40, lag
+		p.run(10*time.Second, s)
+		p.run(30*time.Second, s)
+		s.expect(t, 29_500*20, longest)
+	}
 }
