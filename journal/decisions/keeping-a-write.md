@@ -83,3 +83,29 @@ A pack had learnt its dictionary from its first 64 KiB, which are a few users' o
 | Checkpoints | 10 | 5 |
 
 I had expected the benchmark's figures in a node. There a leader takes 0.5 µs for a write, and in a node 1.2. A write touches about ten pages of memory that the processor has forgotten, and on this host each seems to cost a walk of two page tables. The time is in stores to fresh blocks and in loads ahead, and in no one function. A quarter of a checkpoint is the kernel's filling of emulated files.
+
+## A second attempt, which gained about one percent
+
+On Xeon cores, applying and checkpoints took 30% of the shop's CPU, or 28 µs a write. A leader took 1.7 µs for another region's write, a follower 0.9, and a checkpoint 1.0 in each copy. There a core reads cold memory at 8 GB/s, and waits 30 ns for each miss of a batch, so a patch of a cart of 2 kB costs 0.3 µs before any work. **The floor of 9 µs is still missed.** Figures are seconds of CPU in six nodes, with half of the nodes on each build.
+
+| Change | Gain by itself | Cost |
+|---|---|---|
+| A follower loads the memory that it is about to copy a backlog to | 0.89 to 0.38, of 102, all on the reactor | |
+| The sort clears its scratch memory first, which loads it in order | 0.61 to 0.33 | |
+| A former leader drops its cached history at its next checkpoint. While a slot had any, each checkpoint indexed all its new orders and ids, only to remove them. | That was 0.7% of the CPU on 48 machines whose leads moved. It has not been run there again. | A lead that returns reads those orders from their files. |
+
+| Trial | Result |
+|---|---|
+| Find a block's size from its record, and load the next free block ahead (`d4c6d5ac`) | Applying took 11.0 s against 11.4, and checkpoints 14.4 against 13.8. Nothing with 600,000 users in `BenchmarkSaving`. |
+| Load ahead into the second cache, whose queue is longer | In a test in C, within 15% either way. The limit is the core's bandwidth. |
+| A backlog twice as large | 15% of the worker in `BenchmarkSaving`, which is 0.6% of the shop, for twice the work at a takeover |
+
+**Leaders still apply other regions' writes at once.** Deferring them would save about 2% of the shop, and 1.2% at full size. Users of every region share each slot, so draining a slot at each read would drain nearly all. Going by the header's lane misses what partitions share, such as the index of deadlines. A filter of names is safe only if the slot's lock is taken to queue a write, which takes back a quarter of the gain.
+
+### Cold reads are not the read p99
+
+About 370 of the shop's reads a second go to history files, and each holds up the replies behind it. A trial build timed them, and every call of the store on a reactor, for 13 s of the burst on a busy host. A cold read took 0.27 ms at the median and 1.4 at p90. Only 126 took over 3 ms, and those delay under 0.1% of reads. Passes of over 3 ms came to 2,805 ms, of which applying, lookups and slots' locks were 130.
+
+### Large values
+
+A `SET` of 20 kB took 720 µs over six replicas, on tmpfs. System calls were 38% of that, and copying 20%. No step of the store stood out, apart from collecting the overwritten values, at 12%. `HGETALL` of 2,000 fields took 0.6 ms from a memtable and 1.1 from Pebble. A call that leaves the loop scans Pebble even if the members are cached, as the cache has no order. Letting it use segments might halve that, and was not built.
