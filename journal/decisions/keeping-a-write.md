@@ -97,7 +97,7 @@ On Xeon cores, applying and checkpoints took 30% of the shop's CPU, or 28 µs a 
 | Trial | Result |
 |---|---|
 | Find a block's size from its record, and load the next free block ahead (`d4c6d5ac`) | Applying took 11.0 s against 11.4, and checkpoints 14.4 against 13.8. Nothing with 600,000 users in `BenchmarkSaving`. |
-| Load ahead into the second cache, whose queue is longer | In a test in C, within 15% either way. The limit is the core's bandwidth. |
+| Load ahead into the second cache, whose queue is longer | In a test in C, from 15% quicker to a third slower. The limit is the core's bandwidth. |
 | A backlog twice as large | 15% of the worker in `BenchmarkSaving`, which is 0.6% of the shop, for twice the work at a takeover |
 
 **Leaders still apply other regions' writes at once.** Deferring them would save about 2% of the shop, and 1.2% at full size. Users of every region share each slot, so draining a slot at each read would drain nearly all. Going by the header's lane misses what partitions share, such as the index of deadlines. A filter of names is safe only if the slot's lock is taken to queue a write, which takes back a quarter of the gain.

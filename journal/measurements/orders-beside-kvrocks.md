@@ -42,11 +42,11 @@ We had expected one large gap. There are seven small ones, and Pebble's own code
 
 ## What changed
 
-Each figure is seconds of CPU for six million operations, in that profile and in one of a later build. They are separate runs on a busy host, so the whole's gain, of about 3%, is within the noise.
+Each figure is seconds of CPU for six million operations, in that profile and in one of a later build. They are separate runs on a busy host, and **the whole showed no gain:** both took 28 µs an operation.
 
 | Change | Before; after | Cost |
 |---|---|---|
-| **A census waits until it can find enough.** It was due whenever deletes came to a tenth of the entries. But no file can settle within a minute of the last census, and an order that changes twice leaves its file 67% dead, where 70 are needed. So two in three found nothing. Its steps are also four times as long, as each seeks in every layer. | 7.4; 0.9. Collections took 6.8 and 10.4, so the later run had spent more of its time past the census. | A file that is all dead may stay a minute longer. A large shard's censuses are hours apart, and gain nothing. |
+| **A census waits until it can find enough.** It was due whenever deletes came to a tenth of the entries. But no file can settle within a minute of the last census, and an order that changes twice leaves its file 67% dead, where 70 are needed. So by our arithmetic two in three found nothing. Its steps are also four times as long, as each seeks in every layer. | 7.4; 0.9. But collections took 6.8 and 10.4, perhaps as the runs fell on different parts of a cycle. | A file that is all dead may stay a minute longer. A large shard's censuses are hours apart, and gain nothing. |
 | **Our own decoder for what the matcher writes.** It copies in strides of 32 bytes, and looks each tag up in a table. Anything else goes to S2. | About 1.9 µs an order; 1.45 | 90 lines, and a second copy of each dictionary's text |
 | Checkpoints keep their buffers, and a collection's batch grows without copying | These were 10% of the allocated bytes. Not timed. | Up to 6 MiB stay allocated. |
 
