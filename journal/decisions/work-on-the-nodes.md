@@ -41,7 +41,7 @@ The first figure for a node is of 800 MB.
 
 ## What is left
 
-- The command's own requests wait a minute for a paused node that leads the note's shard, as before. The tasks' lease runs out meanwhile, so they wait too.
+- Without `--on-nodes`, a pipeline still waits a minute for a paused node. With it, the command's own requests wait 10 s.
 - A restore reads the backup twice, unless `--skip-verify` is given.
 - Only one region's nodes take tasks, as a bucket charges for bytes that leave its own.
 

@@ -30,9 +30,7 @@ func TestNodesBackUpToAFolderAndRestoreThoughSomeFail(t *testing.T) {
 	w := open(t, devtest.Start(t, dev.Options{Shards: 5, Workload: twoNearRegions()}).ManifestPath())
 	restore := []string{"restore", "--on-nodes", "--key-file", keyFile, "--from", url, "--addr", w.addrIn(usWest)}
 	w.expectTool(false, "only for a whole restore", append(restore, "--match", "*")...)
-	// The command's own requests would wait a minute for the note's leader.
-	paused := w.followersOf(usWest, w.leaderOf(usWest, note))[1]
-	run := w.startTool(t.TempDir(), restore...)
+	run, paused := w.startTool(t.TempDir(), restore...), w.cluster.NodesOf(usWest)[1].Name
 	w.eventually("the writing to begin", func() error {
 		for range 2000 {
 			if begun, _ := w.do(usWest, "HEXISTS", note, 0).Bool(); begun {

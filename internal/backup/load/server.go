@@ -23,6 +23,8 @@ const (
 	patience = 2 * time.Minute
 	// The pause before that doubles from one of these to the other.
 	leastPause, longestPause = 20 * time.Millisecond, time.Second
+	// bulkTimeout leaves a long pipeline time to cross a slow link.
+	bulkTimeout = time.Minute
 	// Workers pipelines at once keep a cluster busy across its round trips.
 	Workers = 32
 )
@@ -48,7 +50,12 @@ type Server struct {
 
 // Dial connects to a server, and to its peers if it is part of a cluster.
 func Dial(ctx context.Context, o redis.Options) (*Server, error) {
-	s, err := DialAlone(ctx, o)
+	return DialWithin(ctx, o, bulkTimeout)
+}
+
+// DialWithin is Dial for requests that are sent again, perhaps to another node, once they have had no answer for some time.
+func DialWithin(ctx context.Context, o redis.Options, timeout time.Duration) (*Server, error) {
+	s, err := dialSeed(ctx, o, timeout)
 	if err == nil {
 		s.dialPeers(ctx)
 	}
@@ -57,8 +64,12 @@ func Dial(ctx context.Context, o redis.Options) (*Server, error) {
 
 // DialAlone connects to one server only. A Homestead's node passes requests on.
 func DialAlone(ctx context.Context, o redis.Options) (*Server, error) {
+	return dialSeed(ctx, o, bulkTimeout)
+}
+
+func dialSeed(ctx context.Context, o redis.Options, timeout time.Duration) (*Server, error) {
 	o.Protocol, o.MaxRetries, o.DialerRetries = 2, -1, 1
-	o.ReadTimeout, o.WriteTimeout, o.PoolSize, o.ContextTimeoutEnabled = time.Minute, time.Minute, 2*Workers, true
+	o.ReadTimeout, o.WriteTimeout, o.PoolSize, o.ContextTimeoutEnabled = timeout, timeout, 2*Workers, true
 	info, err := identify(ctx, o)
 	if err != nil {
 		return nil, err

@@ -135,7 +135,12 @@ func Run(ctx context.Context, a *archive.Archive, target redis.Options, o Option
 	}
 	defer cluster.Close()
 	j := &job{Options: o, cluster: cluster, homes: map[string]*load.Server{}, nowMillis: cluster.Began.Time().UnixMilli()}
-	if j.near, err = load.Dial(ctx, target); err != nil {
+	if o.OnNodes != nil { // its own requests are small, and a paused node must not cost it its lease
+		j.near, err = load.DialWithin(ctx, target, leaseTime/2)
+	} else {
+		j.near, err = load.Dial(ctx, target)
+	}
+	if err != nil {
 		return Result{}, err
 	}
 	defer j.close()
