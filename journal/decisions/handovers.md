@@ -97,6 +97,8 @@ The router no longer lets single calls overtake. It turns to the new leader at o
 
 Both changes are needed for any gain, as each wait alone is a round trip. `TestHandoversUnderFaults` passed in 150 seeds. In one run of `shop-node-kill.json` at 240,000, on sixteen cores, no second in which leads could go back had a write p99 over 78 ms. It was 143 and 124 before.
 
+Two wrong answers followed within the hour, neither seen by the scripts or the short set of seeds. The router no longer released the calls that a fence held as it turned, so a later one could pass them. And streams that go on at once exposed a successor that had put off applying what its predecessor confirmed. Both are fixed, with tests.
+
 Writes from other regions still wait for the opening, as do strong reads and moves.
 
 ## A region that was ready late

@@ -29,3 +29,16 @@ The leads are left on nodes that stall for 2 and 5% of the time. With stalls of 
 The rate that passes is half of what the nodes can carry, as larger batches are cheaper. So twice that rate is at the edge, and is served whole behind long queues. The generator was itself 240 ms late at p99, which counts in those waits.
 
 The [pace](../decisions/pacing-a-flood.md) leaves such a load alone on purpose. A version that did not had p99s of 18 and 130 ms, and refused up to a third of a stand-in's writes for half a minute. Both are loads that can be carried slowly, and no node can tell them apart.
+
+## With quick handovers
+
+The same host and rates, at the commit "Keep answering on a robbed machine, and know a flood sooner". One run each.
+
+| Workload | Result | |
+|---|---|---|
+| `shop-node-kill.json` | None refused. The worst second's writes took 188 ms just after the death was waived, and 113 in the return, with reads at 15 and 11. Seconds without any fault had up to 88 and 10, and the host stole up to 2.8 cores. | Missed |
+| `shop-region-kill.json`, for 64 s | Writable in 1.52 s, none refused, and 5 ms in the return. That was before [the early canvass](../decisions/early-canvass.md). | Missed by 0.02 s |
+| `noisy.json`, for 70 s | 112 and 19 ms | Missed, as before |
+| `shop-flood.json` | 185% of the writes were served, at 834 and 1,467 ms | Missed |
+
+That flood says little: the host stole 2.6 cores, and the generator was 790 ms late at p99. In its ten best seconds everything was served, at about 40 and 150 ms. So it is still a load that can be carried, and is not paced. Refusing such loads would meet this aim, and miss the whole load's, whose nodes run as near their limit.
