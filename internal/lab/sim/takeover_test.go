@@ -203,3 +203,15 @@ func TestDrainRefusesNothing(t *testing.T) {
 		w.expectNoRefusals(probers)
 	})
 }
+
+// Its neighbour needs a region that is 130 ms away. The lease, 50 ms and one round trip make 1.2 s.
+func TestATakeoverAsksForConsentBeforeTheLeaseEnds(t *testing.T) {
+	t.Parallel()
+	play(t, func(w *world) {
+		w.run(w.between(second, 2*second))
+		began, restart := w.now, w.kill(w.nodesIn(euNorth)...)
+		w.until("a takeover", func() bool { return w.coverage[takeover] > 0 })
+		w.expect(w.now-began < 1230*millisecond, "the takeover took %v", w.now-began)
+		restart()
+	})
+}
