@@ -102,3 +102,18 @@ Six nodes in two regions, with twelve shards and 330,000 writes a second, on a c
 | **Leaders together,** one run between those | 7,400 | 1,630 | 8.3 | 86; 5.1 |
 
 The other way was to merge the parts' frames. One part would then wait for another's turn to end, so it was not built.
+
+## Waiting is not working
+
+On 48 virtual machines of six cores, some nodes ran six reactors for 1.2 cores of work. Each was in a pass for 85% of the time, but mostly waited for a core. Waits were discounted only once 88% of the machine was taken, and those machines had 80%. All reactors wake at the beat, so each one more made the others wait longer, which called for another.
+
+A reactor now reads its thread's own clock every 2 ms, and what is missing from its passes is waiting. That cannot simply be ignored: where a hypervisor takes half of every core, a saturated reactor has run for half of the time, and a second one does help. So a wait counts in full while half of the machine is idle, for nothing once 88% is taken, and never for more than the time that the reactor ran. In a model of those machines the node settles on two reactors. It was not run on them again.
+
+**The limits stay at 88% and 82%.** Splitting at 65% took the shop's worst write p99 from 83.1 to 78.8 ms and its reads' from 7.9 to 5.5, for 10% more CPU (one run each). But the waits that it spared were [for cores](pinning.md), and not for a busy reactor. Six nodes on 13 cores, where threads hardly waited, changed their reactors every 250 ms:
+
+| Reactors, with the first 55 to 60% busy alone | Cores | Write p99, ms (median of the spells) | Read p99 |
+|---|--:|--:|--:|
+| One | 5.01 | 72.3 | 3.1 |
+| Clients apart | 5.55 | 72.5 | 2.8 |
+| Leaders apart | 5.97 | 73.4 | 3.1 |
+| Both | 6.22 | 72.8 | 2.8 |
