@@ -10,8 +10,8 @@ import (
 )
 
 // openPorts serves clients on the port that takes every key, and on the cluster port if there is one. The
-// channel gets the first failure, or nil once the server has closed all of them.
-func (n *node) openPorts() (ended <-chan error, err error) {
+// channel gets the first failure, or nil once the server has closed all of them. In that case closed is called first.
+func (n *node) openPorts(closed func()) (ended <-chan error, err error) {
 	anyKey, err := n.listen(n.config.ClientListen)
 	if err != nil {
 		return nil, fmt.Errorf("listening for clients: %w", err)
@@ -33,6 +33,9 @@ func (n *node) openPorts() (ended <-chan error, err error) {
 		var err error
 		for i := 0; i < len(ports) && err == nil; i++ {
 			err = <-each
+		}
+		if err == nil {
+			closed()
 		}
 		all <- err
 	}()

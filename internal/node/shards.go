@@ -35,7 +35,7 @@ func savedRoom(p *config.Process) int {
 	return directory.SavedRoom(p.Cluster, saved)
 }
 
-// spareSplits are left to a gateway, for which room costs little. All would otherwise restart together, and each may take minutes to stop.
+// spareSplits are left to a gateway, for which room costs little. All would otherwise close their clients' connections at each split.
 const spareSplits = 2
 
 func withRoom(p *config.Process, splits int) *config.Process {

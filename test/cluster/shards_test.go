@@ -324,8 +324,8 @@ func TestASplitThatIsHeldUpStopsNoExportOrBackup(t *testing.T) {
 	w.expectTool(true, "waiting", "shards", "--addr", addr)
 }
 
-// A gateway used to restart for each split. That can take two minutes, in which it lets nobody in.
-func TestAGatewayServesThroughTwoSplits(t *testing.T) {
+// A gateway starts again only for its third split. Its old clients may take two minutes to go, and must not keep new ones out.
+func TestAGatewayServesThroughSplits(t *testing.T) {
 	takeRoom(t)
 	w := open(t, devtest.Start(t, dev.Options{Shards: 2, Workload: &workload.Workload{Regions: []string{usWest, usEast}, RTTMillis: [][]float64{{0, 10}, {10, 0}}}}).ManifestPath())
 	gateway, err := w.cluster.StartGateway(t.Context(), usEast, devtest.Binary(t))
@@ -356,4 +356,14 @@ func TestAGatewayServesThroughTwoSplits(t *testing.T) {
 			}
 		}
 	}
+
+	w.expectTool(true, "The cluster has 16 shards.", "shards", "split", "--addr", w.addr(usWest), "--to", "16")
+	later := w.connect(gateway.Addr)
+	w.eventually("the gateway to take new clients", func() error {
+		var errs []error
+		for user := range 64 {
+			errs = append(errs, later.Set(t.Context(), fmt.Sprintf("{%d}", user), 16, 0).Err())
+		}
+		return errors.Join(errs...)
+	})
 }
