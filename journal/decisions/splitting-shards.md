@@ -126,7 +126,7 @@ The copies last three or four seconds, of which the window takes half a second t
 
 **The switch.** Each beacon now says from which slot its sender has applied every lane's close. The earlier worry was a cell's next leader, which may have applied less. But a lane is fresh for that only once it is applied as far as its owner has since said, or as its predecessor knew it to be final. All the closes were final by then, so it applies one before it serves any read. One close would not do: another lane's might come later. If any region is silent, or has just had to elect a leader, the mover waits as before. Timing the closes so that they land together was the other option, and would have saved 90 ms.
 
-**Refusals for 40 s after a split** had been seen once. Every gateway restarted within two seconds of the order, and a stop lets nobody in for as long as any client's pipeline goes on, which may be two minutes. `TestAGatewayServesThroughSplits` has such a client, and found the gateway's port closed after the split had ended. That run's logs were not kept, so this is the likely cause and not a proven one. A gateway now starts with room for two more splits. A third still restarts it, and the same client then kept its port closed again. So a gateway's next run now begins as soon as the last has closed its ports, and serves beside it until the old clients have gone. For that time each has buffers of its own. Room for every possible split was not tried: that is 16,384 shards in each table that a gateway or a connection keeps.
+**Refusals for 40 s after a split** had been seen once. Every gateway restarted within two seconds of the order, and a stop lets nobody in for as long as any client's pipeline goes on, which may be two minutes. `TestAGatewayServesThroughSplits` has such a client, and found the gateway's port closed after the split had ended. That run's logs were not kept, so this is the likely cause and not a proven one. A gateway now starts with room for two more splits. A third still restarts it, and the same client then kept its port closed again. So a gateway's next run now begins as soon as the last has closed its ports, and serves beside it until the old clients have gone. Its port was closed for 0.15 s, in one run. For that time each has buffers of its own. Room for every possible split was not tried: that is 16,384 shards in each table that a gateway or a connection keeps.
 
 **The tens of thousands of unknown outcomes** in recorded runs are a few connections. In a run with 82,170, two bulk loaders' pipelines made 63,160, and one of those was on a node that had been killed.
 

@@ -1,8 +1,6 @@
 package host
 
 import (
-	"github.com/homestead-db/homestead/internal/core/lane"
-	"github.com/homestead-db/homestead/internal/core/relay"
 	"time"
 
 	"github.com/homestead-db/homestead/internal/base/membership"
@@ -32,21 +30,7 @@ type cellEnv struct {
 // Send picks the class that suits the message.
 func (e cellEnv) Send(to topology.NodeID, message wire.Value) {
 	class := transport.Writes
-	series, large := cell.Classify(message)
-	if m, ok := message.(*relay.Envelope); ok && m.From != e.host.cfg.Self.Region && series > cell.Loose {
-		series += 10
-		switch b := m.Body.(type) {
-		case *lane.Batch:
-			n := 0
-			for i := range b.Entries {
-				n += len(b.Entries[i].Payload)
-			}
-			large = n >= 64<<10
-		case *call.ForwardRequest:
-			large = b.Request.Program.Size() >= 64<<10
-		}
-	}
-	if series == cell.Vital {
+	if series, large := cell.Classify(message); series == cell.Vital {
 		class = transport.Control
 	} else if e.travelsAsLarge(convoy{to, series}, large) {
 		class = transport.Large
