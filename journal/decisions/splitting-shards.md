@@ -160,6 +160,10 @@ The earlier figures were of links without loss. `BenchmarkSplit` now has the sho
 
 One in six steps of 512 KiB loses a packet, and those behind it wait too. The lane's window took that for a queue, and shrank. The mover's was halved by each late step, so one clump closed it. And a probe that lost a packet measured 2 MB/s, which held the copy up for 1.5 s.
 
+**The aims of 100 MB/s and of unchanged p99s are both missed here,** and a shard of 2 GB did not fit twelve times. A profile of the last row has the sixteen cores 70% taken, and each reactor about a third busy. All twelve replicas save the copy at once, and a quarter of the time goes on new pages. So the faster the copy, the longer other users wait on that host. Separate machines were not tried. With 16 MiB in flight, and steps that take 150 to 200 ms on such a link, the window allows 85 to 110 MB/s.
+
+Of 800 fresh seeds with the copy in parts, 150 of them with a market, one failed. It showed [a fault of the router](../bugs/replication/a-held-call-was-overtaken.md), long after its split.
+
 ## Seeds that had stalled
 
 - Seed 177 with a market, at d23c832f, still stalls there, and passes with nothing but the fix for [a stand-in that dropped its progress](../bugs/events/a-stand-in-dropped-its-progress.md).

@@ -39,6 +39,20 @@ These are of 624 MB in two regions 60 ms apart, on sixteen cores of a busy host.
 
 The first figure for a node is of 800 MB.
 
+## Ten times the data
+
+`BenchmarkBackup` with one shard, in two regions of three nodes with 1 GiB of `memory` each. Six copies of 5 GB did not fit on the disk. The nodes shared one disk and sixteen cores, behind other work at a load of about 100, so the times are slow and rough. Each is one run, with the most that any node had resident.
+
+| | 0.2 GB | 2 GB |
+|---|--:|--:|
+| A start after kills | 1.3 s, 393 MiB | 1.3 s, 395 MiB |
+| A rebuild | 6.5 s, 665 MiB | 9.4 s, 672 MiB |
+| A backup | 2.6 s, 567 MiB | 17 s, or 115 MB/s, 872 MiB |
+| A whole restore | 7.6 s, 653 MiB | 51 s, or 39 MB/s, 1,639 MiB |
+| The command's memory | 108 MB | 121 MB |
+
+No time grows faster than the data. A node's memory does grow in a restore, as in the writes that filled it (495 and 1,533 MiB): 0.2 GB does not fill its caches. It stayed under twice `memory`. Whether it is flat beyond 2 GB was not run. **That restore misses 100 MB/s,** and so, narrowly, does the one above on cores of its own.
+
 ## What is left
 
 - Without `--on-nodes`, a pipeline still waits a minute for a paused node. With it, the command's own requests wait 10 s.
