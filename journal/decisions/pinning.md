@@ -38,6 +38,8 @@ Each run changed its settings at random every 250 ms. The figures are medians of
 
 Confining nodes is best, and is what separate machines do. But `bench` would have to do it, which changes the measure and helps no real node. It also caps a busy region's nodes. [More reactors](reactors.md#waiting-is-not-working) gained as much as pins, for a tenth more CPU.
 
+**These figures are the trial build's.** The code that was kept differs in keeping other threads off, and in its judge. Neither was timed on that machine before it was committed, and the judge's limits are estimates. On `tripled.json`, with 72% of the cores in use, pins gained nothing.
+
 ## What keeps it safe
 
 - **It can do harm.** On the Intel machine, where threads waited for 0.5% of their time, forced pins took the p99 from 76.2 to 77.9 ms. Hence the trial, and none below 5%. A trial may still pass by chance.
