@@ -39,6 +39,7 @@ This index is generated from the files' titles, by `go test ./test/manual -updat
 - [Where the directory lives, and what stops a cell being founded twice](decisions/directory.md)
 - [Discarding: never two members at once](decisions/discarding.md)
 - [Sending clients on from a drained node](decisions/drained-nodes.md)
+- [Asking for consent before the lease ends](decisions/early-canvass.md)
 - [Shipping beside the home's commit](decisions/early-shipping.md)
 - [Epochs and orders: what an old disk can bring back](decisions/epochs-and-orders.md)
 - [Erasing a user](decisions/erasure.md)
@@ -102,6 +103,7 @@ This index is generated from the files' titles, by `go test ./test/manual -updat
 - [Reads that are passed on](decisions/passed-on-reads.md)
 - [A write costs its change](decisions/patches.md)
 - [What nobody waits for shares a frame, a sync or a wake-up](decisions/patient-messages.md)
+- [A core for each busy reactor](decisions/pinning.md)
 - [Plain reads](decisions/plain-reads.md)
 - [One window for the whole process](decisions/process-window.md)
 - [Pub/sub across regions](decisions/pubsub.md)
@@ -117,6 +119,7 @@ This index is generated from the files' titles, by `go test ./test/manual -updat
 - [Rounds on a grid, and hedged commits](decisions/rounds.md)
 - [What it costs to save](decisions/saving.md)
 - [Finding a hot user or a slow command](decisions/seeing-inside.md)
+- [Serving connections together](decisions/serving-connections-together.md)
 - [When a connection sheds load](decisions/shedding.md)
 - [Short queues in a flood](decisions/short-queues-in-a-flood.md)
 - [A shrunken collection moves to new keys](decisions/shrunken-collections.md)
@@ -143,6 +146,7 @@ This index is generated from the files' titles, by `go test ./test/manual -updat
 - [A `WATCH` is kept in its cell](decisions/watches-in-their-cell.md)
 - [Wait where two histories look alike, and count a folder only where it last served](decisions/where-a-folder-counts.md)
 - [Three full replicas, not two and a witness](decisions/witness.md)
+- [Backups and restores on the nodes](decisions/work-on-the-nodes.md)
 - [A write-back layer in front of Pebble](decisions/write-back-store.md)
 
 ## Measurements
@@ -161,6 +165,7 @@ This index is generated from the files' titles, by `go test ./test/manual -updat
 - [One channel with many subscribers](measurements/one-channel-many-subscribers.md)
 - [One request at a time](measurements/one-request-at-a-time.md)
 - [Measuring the real job](measurements/order-history.md)
+- [Orders, with twenty times more data than memory](measurements/orders-beside-kvrocks.md)
 - [The redesigned node beside v0.6.0](measurements/redesign-beside-v0.6.0.md)
 - [The roofline of the write path](measurements/roofline.md)
 - [Many small nodes, or fewer large ones](measurements/scale.md)
@@ -575,6 +580,7 @@ This index is generated from the files' titles, by `go test ./test/manual -updat
 - [A move to a tight disk never ended, and held up the rest](bugs/load/stalled-moves.md)
 - [A few hung clients kept a node's buffers for good](bugs/load/stalled-writers-keep-the-buffers.md)
 - [An overloaded leader that was cut off kept its lead](bugs/load/strained-leader-stays-cut-off.md)
+- [A node stood still for 30 ms as its table of descriptors grew](bugs/load/table-of-descriptors-grows.md)
 - [A takeover seems to stall on very slow links](bugs/load/takeover-stalls-on-slow-links.md)
 - [A change of slot map rested on timers](bugs/load/turns-rested-on-timers.md)
 
@@ -634,6 +640,7 @@ This index is generated from the files' titles, by `go test ./test/manual -updat
 
 ## Bugs: replication
 
+- [A call that a stray had held up was overtaken](bugs/replication/a-held-call-was-overtaken.md)
 - [`regions add` ended before the region could be a home](bugs/replication/addition-ends-too-soon.md)
 - [A bucket's reply that broke off was not asked for again](bugs/replication/broken-reply-is-not-repeated.md)
 - [Clocks that are wrong together, or all stop](bugs/replication/clocks-that-stop-or-agree.md)
@@ -681,6 +688,7 @@ This index is generated from the files' titles, by `go test ./test/manual -updat
 - [A slow leader's handover took two more of its turns](bugs/replication/slow-leaders-handover-is-slow-too.md)
 - [A SIGTERM amid a handback left lanes without an owner](bugs/replication/stop-amid-a-handback.md)
 - [One receiver that kept failing held up other sends](bugs/replication/stuck-receiver.md)
+- [A successor was behind its predecessor](bugs/replication/successor-behind-its-predecessor.md)
 - [A token from a fast clock outlived its writes](bugs/replication/token-from-a-fast-clock.md)
 - [A token for lost writes passed once the lane had grown](bugs/replication/token-outlives-its-writes.md)
 - [A new backup could begin with a short span of its own](bugs/replication/two-first-copies.md)

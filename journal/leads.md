@@ -66,48 +66,50 @@ Models left these while testing or fixing. None has a script yet. "Seen" means t
 - While a courier's scans fail, `sends_waiting` leaves out the sends that it cannot read.
 - With one shard, maps flip between healthy nodes during an election, which may split redis-py's pipelines.
 - Seen: over six clean stops, ioredis's cluster client got 1,357 `TRYAGAIN`s for blocking pops, and each stop took 12 s where 2 is usual.
-- Seen: Lua's `string.format` differs from Valkey's for infinities, huge numbers and `-0.0`.
 - `XREAD BLOCK` with `+` on an empty stream may give only the last of several new entries, as it would if it had come after them.
 - An unknown library that routes each step of a transaction anew, and takes a new map after a `WATCH` that was passed on, would run unguarded. We know none.
 - After an `info` among a nameless connection's first four requests, as typed into redis-cli, that connection's `HS.DO` is refused as ioredis's.
 - A gap that comes while a Go consumer's `OnGap` runs is ended by the same `StartOver`, unreported.
 - After a long stall, a request on a connection that was accepted meanwhile counts as new, and may be answered late.
 - A former leader cannot repeat its forwarded calls, so a handover while their link is stuck fails them.
-- Seen once each at a load of about 250 on 32 cores: `TestEqualDisksFillTogether` had a read time out, and `TestARollingRestartCostsNoErrors` got `UNKNOWN`s. The latter may be [a restarted node that stands still](bugs/load/restarted-node-stands-still.md).
+- Seen at a load of 150 to 220 and a low priority: `TestEqualDisksFillTogether` and `TestARollingRestartCostsNoErrors` fail in most runs. Two separate clusters lost leases in the same seconds, so the host had stalled. Whether its disk or its processors did is not known. Both pass on quiet cores. `expectOrders` reports a client's timeout as a lost key.
+- Seen: `TestASenderThatReadsNothingMeanwhileIsNeverStuck` outlasts its 30 s under the race detector. `verify` had 18 late answers under it once, at a load of 155.
 
 ## The simulation
 
 - Seen with another order of a quiet turn's frames, and not traced: `TestOldMachinesStopOnceAnAddedRegionReachesThem` had 8 of 9 stop, and `TestLeadsLeaveTheMachineThatStallsMostAndStayAway` failed.
-- `TestADeadNodesLeadsSpreadOverItsRegion` fails in one other seed of eight, as two givers pick one taker in the same heartbeat.
 - In undated seeds, the watch on leases does not bring quiescent leaders up to date, and so sees fewer of their leases.
 - Seen: seed 161 of `TestSeeds` at cccc459f, and 710031 at dd1f7b74, answered a write after 1.82 to 1.83 s amid many faults. Later timing hides both, and neither was traced.
-- Seen: seed 177 of the splits stalled at d23c832f. That and the six stalled seeds of bc403bae are untraced.
+- The six seeds that stalled at bc403bae draw no split. Their causes in that tree are not traced.
 - A runner that wins an election and gives way before it serves counts as no handover. If it did, `TestADeadNodesLeadsSpreadOverItsRegion` would count 4 or 5 against its limit of 3.
-- Pub/sub, fields' expiry and the audit trail are not in `homestead verify`, and the last two are not in the simulation.
+- The audit trail is in neither `homestead verify` nor the simulation. Pub/sub and fields' expiry have seeded tests of their own, and are not in `TestSeeds`.
 
 ## Speed
 
-- The write p99 of the shop's burst [has risen from 82 ms to about 90](measurements/the-shop-and-its-peers.md), and why is not traced.
-- The shop takes 6.3 cores at 200,000 operations a second and 8.6 at 400,000, so about four cores go to rounds, passes and frames at any rate. [Their profile](decisions/patient-messages.md) is flat.
-- A sync of the log takes 1.7 ms where the emulated disk asks for 0.6. It still carries far regions' and the third member's bytes, which nobody awaits.
+- The shop's slowest writes [wait for cores](decisions/pinning.md) in the kernel. Pins have not run on separate machines, nor on a kernel without `sched_vcpu_pack`, and a trial of them may pass by chance.
+- Rounds cost under two cores at any rate. The runtime's monitor and idle threads make a third of the context switches, for about 3% of the CPU.
+- [Weighing reactors by processor time](decisions/reactors.md#waiting-is-not-working) and [moving leads off full machines](decisions/leads-leave-full-machines.md) have run only in models of rented machines.
+- At 3,300,000 the generator keeps 12 of 32 cores, and the nodes fill the other 20.
+- Clearing new pages is 4 to 6% of the shop's CPU, and up to three times that where a virtual machine's host has to provide them. Most are the tables', the log's and history files'.
+- A shard's structures and buffers have left the processor's cache at each wake-up, so copies run at 6 GB/s. [Loading them ahead](decisions/recycled-buffers.md#what-failed) cost more than it saved.
+- A connection whose link has been lossy [stays paced](bugs/load/connections-stayed-paced.md) after it returns to CUBIC.
+- [`orders.json`](measurements/orders-beside-kvrocks.md) misses its write p99 by up to 5 ms, seemingly once collections and merges share the disk. It has not been run without the page cache since v0.7.0, nor Kvrocks at a rate that it passes.
+- A call that leaves the loop scans Pebble even for members that are cached, which doubles `HGETALL` of a large hash.
 - Frames between regions cross twice on a lossy link: 2 to 2.5% of the CPU, of which missed beats would take half back. `UDP_GRO` has run only on loopback.
-- Leaders that need several reactors send a round's frames from each. Short kernel slices for reactors cut commits by a tenth at a light load, and are untried on separate machines.
-- [A write's path](measurements/cost-of-a-request.md) takes 9 to 12 µs against a floor of 5, in some 300 small functions. A write of 40 kB is allocated three times on its way.
+- Leaders that need several reactors send a round's frames from each.
+- [A write's path](measurements/cost-of-a-request.md) takes 9 to 12 µs against a floor of 5, in some 300 small functions.
 - Input waits for the beat only on the cluster port and the first reactor. `bench` dates such a write from when it is read, so "the home's beat" is up to a beat too low.
 - [Keeping a write](decisions/keeping-a-write.md) costs about 20 µs over twelve copies, against a floor of 9. All twelve compress each JSON order (4.6% at full size) and expand each entry (1.9%). Leaders apply other regions' writes at once (3.6% of the shop).
-- Clearing new pages is 5 to 13% of the shop's CPU. Three quarters of [allocated bytes](measurements/a-nodes-memory.md) are received frames and proposals, whose buffers could be reused.
-- About 370 of the shop's reads a second go to history files, probably for other regions' new orders. Each holds up 15 to 40 replies behind it.
 - A read of one member of a large collection takes 3 to 6 µs, as its misses do not overlap. `HGETALL` of a large hash costs 3 to 4 times Valkey's, and a `SET` of 20 kB 840 µs over six replicas.
 - A `GET` over 2,000 connections is a fifth behind Valkey's. Twice Valkey's rate is below an echo server's floor over loopback.
-- `orders.json` with twenty times more data than memory has not been run since v0.7.0.
 - The generator is 11% cheaper, where a third was wanted. On `trips.json` at 400,000 it sends over 10 ms late. `bench` preloads large carts into history, so runs under 20 s overstate applying.
-- An idle node wakes about 170 times a second, so 96 empty ones take 2.9 cores. Idle leads move for stalls alone. No metric counts quiescent replicas.
+- An idle node's threads [wake about 480 times a second](decisions/quiescence.md). No metric counts quiescent replicas.
+- A founding of 96 nodes is followed by 56 moves of replicas, which take 15 s.
 - 96 nodes with 512 shards are not ready in 90 s on six cores, as no cell quiesces before it is steady.
-- A restore of a single shard runs at 53 MB/s, against 144 for six.
 
 ## Splits and pub/sub
 
-- Seen: a gateway of v0.8.0 that starts after a split says that the cluster has not been founded.
-- A gateway that has seen three splits restarts, with all the others, and may let nobody in for two minutes.
-- Seen once on a very crowded host: `UNKNOWN` for a small `PUBLISH` behind four of 8 MB.
-- A burst of messages is pushed together only if one channel or pattern matches it.
+- Seen once on a very crowded host: `UNKNOWN` for a small `PUBLISH` behind four of 8 MB. Four more tries gave none.
+- Events are not compressed in the log, as effects are. A `PUBLISH` of 64 kB takes about 5 ms of CPU over twelve replicas.
+- `INFO` shows `cluster_format:7` in a gateway's first moments, so an import that starts just then takes fields' expiry for unsupported.
+- A split deletes the old copy one step at a time, at 35,000 keys a second.
