@@ -80,12 +80,20 @@ The onset is back at 1.3 s, from 4.5. What tells a stand-in from a flood is that
 
 ## Reads that nearly fill the processors
 
-`flood_makes_reads_wait.py` doubles the reads too, on three cores. It asks for one second with a median read under 100 ms, and gave 132.
+`flood_makes_reads_wait.py` doubles the reads too, on three cores. It asks for one second with a median read under 100 ms. One run each, two at a time on quiet cores:
+
+| | Reads answered a second | Writes | The best second's median read, ms |
+|---|--:|--:|--:|
+| Before the changes above | 539,000 | 13,400 | 6 |
+| The second rule's first form | 454,000 | 21,400 | 132 |
+| As it is | 601,000 | 28,100 | 86 |
+
+So twice the writes are answered, and reads no longer get the quick seconds that a collapse of the writes gave them. The script passes with little margin.
 
 | Trial | Result |
 |---|---|
 | "Cut a reading connection's standing queue": refuse old reads without a lookup, as CoDel would | No gain, and taken out. The generator keeps at most 16,384 requests in a pipeline, so no connection lags by the 900 ms that tell overload from a stall. From a lower lag, callers that wait for their answers would be refused too. |
-| Passes of up to 30 ms for clients, and seven parts in eight for readers | In five pairs of runs on a crowded host, the median read was lower in four. At the highest rate all reads were served, against two thirds, for half of the writes. Not kept, as commits would wait as long. |
+| Passes of up to 30 ms for clients, and seven parts in eight for readers | In five pairs of runs on a crowded host, the median read was lower in four. At the highest rate all reads were served, against two thirds, for half of the writes. On quiet cores it gave 553,000, 15,300 and 110. Not kept. |
 
 ## What is left
 
