@@ -53,6 +53,16 @@ With `perf`, an idle node's threads woke about 500 times a second, and not 170. 
 
 Together, with runs every 4 s, those took 96 nodes from 4.95 cores to 3.2 on sixteen cores of a busy host. They were not timed apart. The same build took 4.4 five minutes later, so that host cannot tell more.
 
+`BenchmarkManyNodes` then gave these, in one run each:
+
+| 96 nodes, 512 shards | Ready | Idle cores | A dead region's users are written |
+|---|--:|--:|--:|
+| The aim | 20 s | 2.5 | 2 s |
+| Sixteen cores of its own, on a host at a load of over 100 | 9.5 s | 3.26 | 1.45 s |
+| Sixteen cores, behind other work at a load of up to 190 | 61 s | 5.55 | 31 s |
+
+**The aim for idle cores is missed.** A founding takes 80 to 140 core-seconds, so six cores have little chance of 20 s, and were not tried again. Why the starved takeover took so long was not traced.
+
 What remains is flat: the heartbeats' and beacons' frames with their wake-ups, which the leases need, and the emulation of their delay.
 
 **A wrong guess:** that reading clocks woke the scheduler's monitor. Those calls already avoid that.

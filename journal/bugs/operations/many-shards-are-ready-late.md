@@ -1,4 +1,4 @@
-# A new cluster of many shards is ready late (open)
+# A new cluster of many shards was ready late
 
 **Found by** a model, rerunning the scripts that v0.5.0 passes. One that starts 128 shards, to count their files, gave up after its 30 s.
 
@@ -11,6 +11,6 @@
 
 **Cause.** Known only in part. Many of the 512 lanes get another region as their first owner, and a node is not ready until its region has them back, which takes 3 to 9 s more. In the log of one shard, on a busy machine, the cells recovered from 4 to 7 s after the start, and leaders then handed over as they reached "fewer regions". One region took its lane at 10.5 s, and the other three at 13 s, when their [3 s of grace](../replication/late-cell-loses-its-lane.md) had run out. They went back at 20 s. Why those regions did not bid in time was not found, nor which change brought that about.
 
-**Tried.** Since replicas quiesce, single runs were ready in 6.1 s on sixteen crowded cores, with no lane changing its owner, and in 15.5 s on two, with 64. Four idle ones have not been tried again. The next step is to do that, or else to bisect by the count of `no longer owning the lane` in the logs.
+**It no longer shows.** On four idle processors two runs were ready after 6.1 and 12.9 s. On sixteen crowded ones it took 6.1 s, and no lane changed its owner. On two it took 15.5 s, and 64 did, most as their leases ran out for want of a processor. Which change mended it was not found.
 
-**Test.** `operator/many_shards_are_ready_late.py`, which is expected to fail.
+**Test.** `operator/many_shards_are_ready_late.py`.
