@@ -74,7 +74,7 @@ At that rate a frame carries one or two reads, and nothing is gained.
 
 ## What is left
 
-- Transactions, strong reads, `MGET` across users and writes are still passed on as calls.
+- Transactions, scripts, strong reads and writes are still passed on as calls.
 - A value of 64 KiB that is passed on is copied six times outside the kernel, and its frame is allocated. Allocating takes 8% of the CPU then.
 - The first reactor sends all batches, and answers those of other nodes.
 - At 400,000, the generator's 5,000 unpipelined connections carried only a quarter of the load, before and after, with nodes 40% busy. The pools were probably too small. That was not traced.
