@@ -150,7 +150,9 @@ func (c *Client) Poll() {
 	c.adopt(now)
 	c.readable = c.watcher.appendReadable(c.readable[:0])
 	for _, fd := range c.readable {
-		c.read(c.sockets[fd])
+		if conn := c.sockets[fd]; conn != nil {
+			c.read(conn)
+		}
 	}
 	if now-c.sweptAt >= sweepInterval {
 		c.sweptAt = now

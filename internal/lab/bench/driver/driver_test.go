@@ -53,7 +53,7 @@ func startSecureServer(t *testing.T, config *tls.Config, serve func(net.Conn)) s
 		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
 			go func() {
 				defer conn.Close()                        //nolint:errcheck // the client has left
-				if answerOnce(conn) && answerOnce(conn) { //nolint:staticcheck // the greeting is two commands
+				if answerOnce(conn); answerOnce(conn) { //nolint:staticcheck // the greeting is two commands
 					serve(conn)
 				}
 				_, _ = io.Copy(io.Discard, conn)
@@ -216,6 +216,30 @@ func FuzzParseReply(f *testing.F) {
 			t.Fatalf("took %d bytes of %d", size, len(data))
 		}
 	})
+}
+
+func TestAnEndThatComesWithAReplyIsSeen(t *testing.T) {
+	ended := make(chan struct{}, 1)
+	var replies []Reply
+	client := startClient(t, &replies, startScriptedServer(t, func(conn net.Conn) {
+		if answerOnce(conn) && answerOnce(conn) {
+			_ = conn.(*net.TCPConn).CloseWrite()
+			ended <- struct{}{}
+		}
+	}))
+	client.Send(&Request{Kind: ReadBalance}, 0, Reads, farFuture())
+	await(client, &replies, 1)
+	client.Send(&Request{Kind: ReadBalance}, 0, Reads, farFuture())
+	client.Flush(Now())
+	<-ended
+	for deadline := Now() + time.Minute; len(client.opened[0].conns) > 0; time.Sleep(time.Millisecond) {
+		if client.Poll(); Now() > deadline {
+			t.Fatal("the connection is still in its pool")
+		}
+	}
+	if len(replies) != 2 || replies[1].Status != Answered {
+		t.Errorf("got %+v", replies)
+	}
 }
 
 func TestTurnedAwayRequestsAreRefused(t *testing.T) {

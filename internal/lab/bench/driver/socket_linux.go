@@ -31,7 +31,7 @@ func (w *watcher) add(fd int) (err error) {
 	if err := unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1); err != nil {
 		return os.NewSyscallError("setsockopt", err)
 	}
-	if err := unix.EpollCtl(w.set, unix.EPOLL_CTL_ADD, fd, &unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(fd)}); err != nil {
+	if err := unix.EpollCtl(w.set, unix.EPOLL_CTL_ADD, fd, &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLRDHUP | unix.EPOLLET, Fd: int32(fd)}); err != nil {
 		return os.NewSyscallError("epoll_ctl", err)
 	}
 	if w.count++; w.count > len(w.events) {
@@ -53,7 +53,8 @@ func (w *watcher) close() {
 	*w = watcher{}
 }
 
-// appendReadable appends the sockets that have data, or have ended.
+// appendReadable appends the sockets that have new data, which must all be read. One that has ended is there twice, as a
+// read stops at the last of its data.
 func (w *watcher) appendReadable(fds []int) []int {
 	if w.count == 0 {
 		return fds
@@ -63,7 +64,9 @@ func (w *watcher) appendReadable(fds []int) []int {
 		panic(os.NewSyscallError("epoll_pwait", errno)) // one that does not wait is never interrupted
 	}
 	for _, event := range w.events[:n] {
-		fds = append(fds, int(event.Fd))
+		if fds = append(fds, int(event.Fd)); event.Events != unix.EPOLLIN {
+			fds = append(fds, int(event.Fd))
+		}
 	}
 	return fds
 }
