@@ -151,7 +151,9 @@ func (c *conn) runLeftInput() {
 		if c.unrun = false; c.input.Deep {
 			c.task.Wake() // again, as in receive
 		}
-		c.runInput(append(c.work.in, c.input.Partial...))
+		input := append(c.work.in, c.input.Partial...)
+		c.input.Keep(nil)
+		c.runInput(input)
 		c.declined = false
 	}
 }

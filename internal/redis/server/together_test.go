@@ -206,3 +206,19 @@ func TestInputBehindAReadThatIsPassedOnKeepsItsPlace(t *testing.T) {
 		}
 	})
 }
+
+// Routing takes a request for part of a pipeline if a partial one came before it, and then does not redirect an older ioredis.
+func TestInputThatIsLeftToTheTaskRunsAsIfItHadJustBeenRead(t *testing.T) {
+	r := startRig(t, nil)
+	p := r.dial()
+	p.play("PING -> PONG")
+	r.awaitIdle()
+	p.send("BLPOP c 0")
+	r.awaitBlocked(1)
+	c := r.connections()[0]
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if len(c.input.Partial) > 0 {
+		t.Errorf("it still has %q", c.input.Partial)
+	}
+}
