@@ -191,7 +191,7 @@ Callers return when most of a region's nodes pass, not all, since another fault 
 
 There is now a worker for every 30,000, which is 17 at 500,000. Two other faults would have shown next. All connections were dialled within the first milliseconds, and a dial that takes 2 s has its server taken for dead. A pool now opens eight at a time at most. And each pool had an equal share of the connections, whatever its load, with a further share whenever a lead moved. A worker's pools now share one number, and take idle connections from each other.
 
-**At 500,000 over 18,000 connections** there are two runs of 6 s, both on 32 cores that other work shared. With 13 workers on a saturated host, 200,000 a second were answered. With 17, on one that was a third busy, all of the schedule was sent and 498,000 were answered. The generator took 8.9 cores and the nodes 13.4. That run did not pass: sends were 45 ms late at p99, requests waited seconds for a connection, and 0.15% were refused. How much of that is the nodes' takes a quiet host to tell. The profile is flat, and two thirds of it is the kernel's. Edge-triggered `epoll` might save 3% (estimated), and was not tried.
+**At 500,000 over 18,000 connections** there are two runs of 6 s, both on 32 cores that other work shared. With 13 workers on a saturated host, 200,000 a second were answered. With 17, on one that was a third busy, all of the schedule was sent and 498,000 were answered. The generator took 8.9 cores and the nodes 13.4. That run did not pass: sends were 45 ms late at p99, requests waited seconds for a connection, and 0.15% were refused. How much of that is the nodes' takes a quiet host to tell. The profile is flat, and two thirds of it is the kernel's. Edge-triggered `epoll` later took polling from 0.17 and 0.12 s of a profile to 0.10 and 0.07, beside 0.59 for sending, on an overloaded host.
 
 **Tokens.** Reads with a token were always pipelined, unless the token came from another region. Those each took a connection, so a region's return opened thousands. Pipelining them all would make the many that need no wait queue behind the few that do. So a read has a connection to itself only while its token is younger than the round trip to where it came from.
 

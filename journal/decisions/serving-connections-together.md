@@ -23,7 +23,7 @@ A `GET` over 2,000 connections that do not pipeline [cost a fifth more than Valk
 - Input that is left to the task stays in the connection, and counts as running. A drain or a stop would otherwise take that connection for an idle one.
 - If more input comes while a read is passed on, the task asks again, and the first answer is dropped. A connection that does that, or sends over eight requests at once, goes straight to its task for its next four inputs.
 
-**A mistake on the way.** A read that fills its buffer wakes the task, so that a later wait reads on. The task's first turn now used that wake-up. `TestAWaitLeavesNothingInASocketThatHadFilledBeforeIt` caught it.
+**A mistake on the way.** A read that fills its buffer wakes the task, so that a later wait reads on. The task's first turn now used that wake-up. `TestAWaitLeavesNothingInASocketThatHadFilledBeforeIt` caught it. And input that was left to the task looked like a partial request while it ran, so a node without slots would not have redirected an ioredis before 6.2. That was found by reading.
 
 ## Each change
 

@@ -1,8 +1,8 @@
 # One request at a time
 
-Application servers mostly send a request and wait. The aims were twice Valkey's rate a core for `GET`s over 2,000 such connections, and at most 1.3 times the direct cost for every other way in. **The first is missed, as it is below the floor. The second is met with tokens and TLS, and missed for requests that are passed on.**
+Application servers mostly send a request and wait. The aims were twice Valkey's rate a core for `GET`s over 2,000 such connections, and at most 1.3 times the direct cost for every other way in. **The first is missed, as it is below the floor. The second is missed for requests that are passed on one at a time.** [The last section](#served-together) has the latest figures.
 
-All figures are from a 32-core AMD EPYC virtual machine with Linux 7.3, over loopback, while its load average was 45 to 115. Builds had no profile. The same build varied by a fifth, so only ratios within one table count.
+All others are from a 32-core AMD EPYC virtual machine with Linux 7.3, over loopback, while its load average was 45 to 115. Builds had no profile. The same build varied by a fifth, so only ratios within one table count.
 
 ## The floor
 
@@ -128,3 +128,59 @@ One shard on two regions, with 16 connections in pipelines of 16, on four crowde
 The worst gap was a large value that is passed on. The leader gathered a megabyte of replies in a buffer that it grew anew each time, and the transport then queued a copy. Replies now leave at 64 KiB. In one pair of runs, that took the `GET` from 157 and 119 µs to 35 and 52, and the `LRANGE` from 68 and 118 to 28 and 32. System calls are now 40% of the first. `MGET` across users has since become plain reads, at 8 µs and 16 to 19.
 
 Left are `HGETALL` of a large hash, at three to four times Valkey's cost, and large writes.
+
+## Served together
+
+These follow [the shared turns](../decisions/serving-connections-together.md).
+
+**A `GET` over 2,000 connections** took 5.14 µs, against Valkey's 5.88 and an echo server's 3.98, in nine turns on a crowded Intel Xeon. So the floor is 1.5 times Valkey's rate a core, and a leader has 1.14 times. Three other series gave 1.01 to 1.06. The earlier fifth behind was no regression: a leader was 6 to 23% behind when this page was begun. `tools/unpipelined/run.py` makes the comparison with `valkey-benchmark`.
+
+The next two tables have three runs each on an otherwise idle AMD EPYC virtual machine of 32 cores, with twelve nodes, emulated disks and 100,000 users. No answer was wrong.
+
+| The reference at 500,000 over 18,000 connections, for 20 s | First | Second | Third |
+|---|--:|--:|--:|
+| Cores that the host took away | 0.03 | 0.40 | 0.91 |
+| The p99 of reads, against 10 ms | 7.0 | 11.8 | 18.3 |
+| The p99 of writes, against 80 ms | 77.1 | 80.8 | 87.0 |
+| The generator was late by, ms | 3.6 | 6.2 | 9.3 |
+| Nodes' cores | 14.9 | 14.6 | 14.6 |
+
+So **one run of three passed.** Nothing was refused.
+
+| Cores of nodes and gateways, for 3 s | Pipelined, at 400,000 | Over 10,000 connections, at 300,000 |
+|---|---|---|
+| `--read session` | 5.6, 5.3, 5.2 | 8.9, 9.9, 9.8 |
+| `--tls` | 5.4, 5.3, 5.4 | 9.6, 10.2, 9.7 |
+| `--gateways` | 6.1, 5.9, 6.1 | 14.4, 14.4, 14.5 |
+| `--any-node` | 6.6, 6.6, 6.3 | 13.8, 14.3, 13.7 |
+
+**The direct runs of that series were lost to a wrong flag.** They cost no more than those with tokens, so the hop costs at least 1.15 and 1.25 times as much in pipelines, and **at least 1.4 to 1.5 times** without them. At half of that rate on the Xeon, gateways had cost 1.02 times the direct run. A gateway that needs several reactors probably sends many more frames, which was not profiled. On the Xeon, before the shared turns, TLS had cost 1.02 times the direct run in pipelines and 1.14 without them, and tokens 1.16 without them.
+
+The runs with TLS and no pipelines had p99s of 2 to 4 s, probably as their connections were still being opened after a warm-up of 4 s. One refused 264 requests.
+
+**Twelve nodes on three cores** now answer the 120,000 a second that they are offered over 18,000 connections, at 25 µs each. That leaves them nothing with which to work off the warm-up's backlog, so the median read took 25 to 870 ms where 50 are wanted. System calls are 44% of it, and nothing else of the connections' has over 3%.
+
+**Each family of commands,** as above, on the crowded Xeon, for a quarter of a second each:
+
+| µs of all servers' CPU | Valkey | At the leader | With TLS | At another node | At a gateway |
+|---|--:|--:|--:|--:|--:|
+| `GET` | 1.0 | 1.0 | 1.2 | 2.4 | 2.1 |
+| `GET` of 20 kB | 3.2 | 7.0 | 13 | **53** | **55** |
+| `MGET` of one user's two keys, before it joined the batch | 1.0 | 2.0 | 2.4 | 6.7 | 6.9 |
+| `MGET` of ten users | 2.7 | 6.7 | 7.0 | 10 | 11 |
+| `HGETALL` | 2.4 | 1.4 | 1.5 | 2.7 | 3.0 |
+| `HGET`, large | 0.8 | 2.4 | 2.8 | 3.4 | 4.2 |
+| `HGETALL`, large | 364 | 929 | 881 | 1,079 | 1,230 |
+| `SISMEMBER`, large | 0.9 | 2.7 | 2.5 | 4.3 | 4.0 |
+| `ZRANGE` of 20, large | 1.7 | 4.2 | 3.8 | 6.5 | 5.8 |
+| `LRANGE` of 300 | 20 | 24 | 21 | 31 | 32 |
+| `XRANGE` of 8 | 3.9 | 4.5 | 4.0 | 8.5 | 8.8 |
+| `MULTI` with two reads | 1.9 | 6.2 | 5.4 | 9.2 | 9.0 |
+| `EVAL_RO` | 2.8 | 8.4 | 8.7 | 14 | 15 |
+| `SET` | 1.0 | 19 | 15 | 18 | 22 |
+| `SET` of 20 kB | 8.7 | 899 | 1,219 | 886 | 848 |
+| `ZADD`, large | 1.0 | 17 | 16 | 19 | 18 |
+| `MULTI` with two writes | 2.2 | 25 | 26 | 28 | 30 |
+| `EVAL` | 2.9 | 33 | 29 | 35 | 34 |
+
+The worst gap is still a large value that is passed on. It crosses the kernel three times in place of once, which is 44% of it. Copies are 19%, and collecting its frames about 10%.

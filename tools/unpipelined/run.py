@@ -10,7 +10,7 @@ import argparse, contextlib, json, os, pathlib, statistics, subprocess, sys, tem
 sys.path.insert(0, str(pathlib.Path(__file__).parents[2] / "test/faults"))
 from lib.dev import Conn
 
-KEYS, REQUESTS = 100_000, 1_000_000
+KEYS, REQUESTS = 100_000, 500_000
 CORES = sorted(os.sched_getaffinity(0))
 
 

@@ -10,4 +10,6 @@
 
 A node that is saturated while the holder is not still gets no lead, as it would serve it worse.
 
+With the fix, one run on a very crowded host got through all sixteen steps. It still failed, as one write of ioredis's cluster client had run out of order in an earlier step. That has not been traced.
+
 **Test.** `TestANodeOfAFloodedRegionGetsItsLeadsBackOnce`.
