@@ -53,7 +53,7 @@ func startSecureServer(t *testing.T, config *tls.Config, serve func(net.Conn)) s
 		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
 			go func() {
 				defer conn.Close()                        //nolint:errcheck // the client has left
-				if answerOnce(conn); answerOnce(conn) { //nolint:staticcheck // the greeting is two commands
+				if answerOnce(conn) && answerOnce(conn) { //nolint:staticcheck // the greeting is two commands
 					serve(conn)
 				}
 				_, _ = io.Copy(io.Discard, conn)
@@ -222,7 +222,7 @@ func TestAnEndThatComesWithAReplyIsSeen(t *testing.T) {
 	ended := make(chan struct{}, 1)
 	var replies []Reply
 	client := startClient(t, &replies, startScriptedServer(t, func(conn net.Conn) {
-		if answerOnce(conn) && answerOnce(conn) {
+		if answerOnce(conn); answerOnce(conn) {
 			_ = conn.(*net.TCPConn).CloseWrite()
 			ended <- struct{}{}
 		}
