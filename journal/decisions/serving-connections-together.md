@@ -36,7 +36,7 @@ Figures are median µs of the server's CPU for a `GET` over 2,000 connections, o
 | Both, for a read that is passed on, with its leader's part | 14.3 | 11.0 | From 6.1 to 3.3 | | |
 
 - **TLS.** A connection's state is seven values, each found through the one before. They are now loaded ahead, at addresses that reflection finds once. TLS's reads and writes, with the system call that they make, went from 0.73 to 0.46 of the time that sending takes, which is about 1 µs. With only four connections in a pass it gained nothing.
-- **Gateways gained most.** At 150,000 operations a second over 6,000 connections, four gateways and their nodes took 5.4 cores where they had taken 8.3, and sent 25,000 frames a second in place of 58,000. Each pass sends a frame to every leader, and a reactor that is less busy probably makes fewer. Direct, the same load went from 5.6 cores to 5.3.
+- **Gateways gained in one run of two.** At 150,000 operations a second over 6,000 connections, four gateways and their nodes took 5.4 cores where they had taken 8.3, and sent 25,000 frames a second in place of 58,000. A later run took 8.3 cores and 53,000 frames again, while the host was a fifth slower. So frames decide it, and they probably double once a gateway needs a second reactor. Direct, the same load went from 5.6 cores to 5.3.
 - **Reads of one partition's keys,** such as an `MGET` of a user's two or a `SINTER`, are now passed on in the batch. Pipelined through another node or a gateway, that took the first from 6.8 µs to 4.8, and the second from 8.4 to 5.0.
 
 ## What it costs elsewhere

@@ -133,7 +133,7 @@ Left are `HGETALL` of a large hash, at three to four times Valkey's cost, and la
 
 These follow [the shared turns](../decisions/serving-connections-together.md).
 
-**A `GET` over 2,000 connections** took 5.14 µs, against Valkey's 5.88 and an echo server's 3.98, in nine turns on a crowded Intel Xeon. So the floor is 1.5 times Valkey's rate a core, and a leader has 1.14 times. Three other series gave 1.01 to 1.06. The earlier fifth behind was no regression: a leader was 6 to 23% behind when this page was begun. `tools/unpipelined/run.py` makes the comparison with `valkey-benchmark`.
+**A `GET` over 2,000 connections** took 5.14 µs, against Valkey's 5.88 and an echo server's 3.98, in nine turns on a crowded Intel Xeon. So the floor is 1.5 times Valkey's rate a core, and a leader has 1.14 times. Three other series gave 1.01 to 1.06. The earlier fifth behind was no regression: a leader was 6 to 23% behind when this page was begun. `tools/unpipelined/run.py` makes the comparison with `valkey-benchmark`, and gave 1.35 in three turns whose times varied twofold.
 
 The next two tables have three runs each on an otherwise idle AMD EPYC virtual machine of 32 cores, with twelve nodes, emulated disks and 100,000 users. No answer was wrong.
 
@@ -154,7 +154,7 @@ So **one run of three passed.** Nothing was refused.
 | `--gateways` | 6.1, 5.9, 6.1 | 14.4, 14.4, 14.5 |
 | `--any-node` | 6.6, 6.6, 6.3 | 13.8, 14.3, 13.7 |
 
-**The direct runs of that series were lost to a wrong flag.** They cost no more than those with tokens, so the hop costs at least 1.15 and 1.25 times as much in pipelines, and **at least 1.4 to 1.5 times** without them. At half of that rate on the Xeon, gateways had cost 1.02 times the direct run. A gateway that needs several reactors probably sends many more frames, which was not profiled. On the Xeon, before the shared turns, TLS had cost 1.02 times the direct run in pipelines and 1.14 without them, and tokens 1.16 without them.
+**The direct runs of that series were lost to a wrong flag.** They cost no more than those with tokens, so the hop costs at least 1.15 and 1.25 times as much in pipelines, and **at least 1.4 to 1.5 times** without them. At half of that rate on the Xeon, any node cost 1.27 times the direct run, and gateways 1.02 in one pair of runs and 1.30 in another. A gateway that needs several reactors probably sends many more frames, which was not profiled. On the Xeon, before the shared turns, TLS had cost 1.02 times the direct run in pipelines and 1.14 without them, and tokens 1.16 without them.
 
 The runs with TLS and no pipelines had p99s of 2 to 4 s, probably as their connections were still being opened after a warm-up of 4 s. One refused 264 requests.
 
