@@ -51,7 +51,7 @@ The first figure for a node is of 800 MB.
 | A whole restore | 7.6 s, 653 MiB | 51 s, or 39 MB/s, 1,639 MiB |
 | The command's memory | 108 MB | 121 MB |
 
-No time grows faster than the data. A node's memory does grow in a restore, as in the writes that filled it (495 and 1,533 MiB): 0.2 GB does not fill its caches. It stayed under twice `memory`. Whether it is flat beyond 2 GB was not run. **That restore misses 100 MB/s,** and so does one of 1 GB in memory, on sixteen cores of its own: 73 MB/s from the command's start to its end, with both readings. Its backup ran at 116 MB/s, and its rebuild at 178.
+No time grows faster than the data. A node's memory does grow in a restore, as in the writes that filled it (495 and 1,533 MiB): 0.2 GB does not fill its caches. It stayed under twice `memory`. Whether it is flat beyond 2 GB was not run. **That restore misses 100 MB/s,** and so does one of 1 GB in memory, on sixteen cores of its own: 73 MB/s from the command's start to its end, with both readings. Its backup ran at 116 MB/s, and its rebuild at 178. In six shards the three nodes of a region backed up at 299 MB/s together, and each of the six was restored at 104. More than three nodes in a region were not timed.
 
 ## What is left
 
