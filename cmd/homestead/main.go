@@ -14,12 +14,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/homestead-db/homestead/internal/sys/logqueue"
-	"github.com/homestead-db/homestead/internal/sys/pin"
 )
 
-func main() { pin.Main(execute) }
-
-func execute() {
+func main() {
 	// A busy node allocates so many frames that Go's sample of every 512 KiB takes 0.3 to 0.5% of its time.
 	runtime.MemProfileRate = 4 << 20
 	// The first signal asks for a clean stop; a second one ends the process.

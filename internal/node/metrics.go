@@ -42,7 +42,6 @@ func (m metrics) Collect(out chan<- prometheus.Metric) {
 	s.counter("clock_leaps_total", "Times that the machine was suspended, or its wall clock set.", now.Clock.Leaps)
 	s.histogram("reactor_pass_seconds", "Time that a reactor worked before it looked at its sockets again.", m.loop.passTimes)
 	s.gauge("reactors", "Reactors that have shards or clients. There is at most one for each core.", float64(m.reactors.inUse.Load()))
-	s.gauge("pinned_reactors", "Reactors that have cores of their own.", float64(m.reactors.pinned.Load()))
 	collectKernel(s)
 	s.counter("dropped_log_lines_total", "Lines that found the reader of standard error stuck or gone.", m.lines.Dropped())
 	m.collectCredentials(s)

@@ -6,7 +6,6 @@ import (
 
 	"github.com/homestead-db/homestead/internal/base/tally"
 	"github.com/homestead-db/homestead/internal/sys/fiber"
-	"github.com/homestead-db/homestead/internal/sys/pin"
 	"github.com/homestead-db/homestead/internal/sys/poll"
 )
 
@@ -24,7 +23,6 @@ type reactor struct {
 	alarm     *poll.Timer
 	due       atomic.Bool
 	effort    effort
-	pin       pin.Pin
 	passTimes *tally.Histogram
 
 	// These belong to its goroutine, and all but the first may be nil.
@@ -43,7 +41,6 @@ func newReactor(loop *poll.Loop, now func() time.Duration, passTimes *tally.Hist
 	r.due.Store(true)
 	loop.Timed = func(took, now time.Duration) {
 		passTimes.Observe(took)
-		r.pin.Follow()
 		if r.effort.note(took, now, threadTime); r.afterPass != nil {
 			r.afterPass(now)
 		}

@@ -39,7 +39,6 @@ var (
 type reactors struct {
 	started [host.MaxParts]atomic.Pointer[reactor]
 	inUse   atomic.Int64
-	pinned  atomic.Int64
 	busiest atomic.Int64 // the time at work of whichever was busiest
 	// passedWrites counts those for other nodes' shards, since the last balance.
 	passedWrites atomic.Int64

@@ -10,7 +10,6 @@ import (
 
 	"github.com/homestead-db/homestead/internal/core/health"
 	"github.com/homestead-db/homestead/internal/sys/contention"
-	"github.com/homestead-db/homestead/internal/sys/pin"
 	"github.com/homestead-db/homestead/internal/sys/tick"
 )
 
@@ -19,9 +18,6 @@ const spareMachine = 0.8
 
 // idleReadInterval is how seldom an idle process takes the measures that visit every thread or every replica.
 const idleReadInterval = 4500 * time.Millisecond
-
-// A reactor that works for less than busyReactor of the time seldom keeps its thread, and is not worth a core.
-const busyReactor = 0.15
 
 // supply is the latest measure of the processor time that the process gets.
 type supply struct {
@@ -45,10 +41,8 @@ func (n *node) watchSupply(ctx context.Context) {
 	var stalls stallGauge
 	go stalls.watch(ctx)
 	go n.fullness.watch(ctx, fs, &n.reactors.busiest)
-	var pins pin.Judge
-	defer pin.Process.Hold()
 	used, commands, busiest := processorTime(), uint64(0), int64(0)
-	var withheld, taken, waits float64
+	var withheld, taken float64
 	readAt := at
 	tick.Every(ctx, time.Second, func() {
 		now, usedBefore, commandsBefore, busiestBefore := time.Now(), used, commands, busiest
@@ -57,26 +51,13 @@ func (n *node) watchSupply(ctx context.Context) {
 		n.idle.Store(unasked && (used-usedBefore).Seconds() < idleProcessors*now.Sub(at).Seconds())
 		if !n.idle.Load() || now.Sub(readAt) > idleReadInterval {
 			reading := contention.Read(fs, os.Getpid())
-			withheld, taken, waits = reading.WithheldSince(last), reading.TakenSince(last), reading.WaitsSince(last)
-			last, readAt = reading, now
+			withheld, taken, last, readAt = reading.WithheldSince(last), reading.TakenSince(last), reading, now
 		}
 		n.latest.Store(&health.Supply{
 			Withheld: withheld, Taken: taken, Unattended: unasked && taken < spareMachine,
 			Stalled: stalls.take(now.Sub(at), used-usedBefore),
 			Busiest: float64(busiest-busiestBefore) / float64(now.Sub(at)),
 		})
-		n.pinReactors(pins.Note(n.Supply().Busiest >= busyReactor, taken, waits))
 		at = now
 	})
-}
-
-// pinReactors gives cores of their own to those in use, or to none.
-func (n *node) pinReactors(hold bool) {
-	var wanted []*pin.Pin
-	for number, reactor := range n.reactors.all {
-		if hold && number < int(n.reactors.inUse.Load()) {
-			wanted = append(wanted, &reactor.pin)
-		}
-	}
-	n.reactors.pinned.Store(int64(pin.Process.Hold(wanted...)))
 }

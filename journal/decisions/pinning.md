@@ -1,6 +1,6 @@
-# A core for each busy reactor
+# What the slowest writes wait for, and why reactors are not pinned
 
-**Decision.** A busy reactor is pinned to a core, and the process's other threads keep off that. A node tries this only if its threads wait while its machine has room, and keeps it only if they then wait less. The log's thread asks for short slices, and a reactor renews its own with the runtime.
+**Decision.** Reactors are not pinned to cores. That was built (`bfaa1fffe`), lost, and was taken out. The log's thread asks for short slices, and a reactor renews its own with the runtime.
 
 ## The problem
 
@@ -38,9 +38,24 @@ Each run changed its settings at random every 250 ms. The figures are medians of
 
 Confining nodes is best, and is what separate machines do. But `bench` would have to do it, which changes the measure and helps no real node. It also caps a busy region's nodes. [More reactors](reactors.md#waiting-is-not-working) gained as much as pins, for a tenth more CPU.
 
-**These figures are the trial build's.** The code that was kept differs in keeping other threads off, and in its judge. Neither was timed on that machine before it was committed, and the judge's limits are estimates. On `tripled.json`, with 72% of the cores in use, pins gained nothing.
+On `tripled.json`, with 72% of the cores in use, the trial's pins gained nothing.
 
-## What keeps it safe
+## Why pins lost
+
+The real version also kept the process's other threads off the pinned cores, and had a judge, which kept pins only if threads then waited less. It ran in turn with the same build without pins, for 40 s each, on a third such machine. Both had the smaller changes below, and recycled frames. A star marks a run in which the hypervisor took over a core, and whose pages were probably new.
+
+| | The burst's write p99, ms: median of spells; worst 10 s | Read p99, likewise | Operations a core |
+|---|--:|--:|--:|
+| Pins | 82.9*; 89.5* | 8.2*; 11.0* | 46,200* |
+| **None** | 75.0; 81.2 | 4.7; 6.7 | 53,700 |
+| Pins | 76.3; 80.9 | 5.6; 7.6 | 56,300 |
+| **None** | 74.4; 79.6 | 4.3; 5.7 | 56,900 |
+
+I had committed it on the trial's figures, which were of a slower machine whose nodes had split. Here no node had, and pins were about 1 ms worse even before the burst. The judge kept them all the same: its measure includes each wake-up's ordinary delay, which hides the long waits. Why they lost was not traced.
+
+Without pins, most seconds of the burst had 74 to 76 ms. **The worst 10 s are set by two or three single seconds, in which the generator itself sent 9 to 33 ms late.** It opens connections as the burst begins, so it now grows [its table of descriptors](../bugs/load/table-of-descriptors-grows.md) too. Whether that was the cause has not been measured.
+
+## How pins were kept safe
 
 - **It can do harm.** On the Intel machine, where threads waited for 0.5% of their time, forced pins took the p99 from 76.2 to 77.9 ms. Hence the trial, and none below 5%. A trial may still pass by chance.
 - **A pinned thread cannot escape an intruder.** So the pins end once threads wait twice as long as they did, or the machine is 75% taken. Busy loops at niceness 0, −10 and −20 were pinned to a reactor's core eight times, on a crowded host. It was freed after 0.8 to 0.9 s, and once 2.6. No request was refused.

@@ -53,11 +53,6 @@ func (r Reading) WithheldSince(old Reading) float64 {
 	return 1 - share
 }
 
-// WaitsSince returns how long the process's threads have waited for processors, in each second that they ran.
-func (r Reading) WaitsSince(old Reading) float64 {
-	return 1/granted(r.ran-old.ran, r.waited-old.waited) - 1
-}
-
 // TakenSince returns the share of the time in which the processors were not idle.
 func (r Reading) TakenSince(old Reading) float64 {
 	taken := r.machineRan - old.machineRan + r.stolen - old.stolen
