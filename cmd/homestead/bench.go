@@ -17,6 +17,7 @@ import (
 	"github.com/homestead-db/homestead/internal/lab/bench/results"
 	"github.com/homestead-db/homestead/internal/lab/dev"
 	"github.com/homestead-db/homestead/internal/lab/workload"
+	"github.com/homestead-db/homestead/internal/sys/openfiles"
 )
 
 // benchFlags holds the flags that are not simply fields of bench.Options.
@@ -217,6 +218,7 @@ func (f *benchFlags) run(ctx context.Context, o bench.Options) (_ *results.Recor
 		return nil, err
 	}
 	runtime.GOMAXPROCS(o.Threads())
+	openfiles.GrowTable()
 	if whole := o.Part.Count == 1 && o.Part.Region == ""; whole && !f.shareCores { // parts would all take the same ones
 		o.OwnCores = o.Cores()
 	}
