@@ -103,7 +103,7 @@ This index is generated from the files' titles, by `go test ./test/manual -updat
 - [Reads that are passed on](decisions/passed-on-reads.md)
 - [A write costs its change](decisions/patches.md)
 - [What nobody waits for shares a frame, a sync or a wake-up](decisions/patient-messages.md)
-- [A core for each busy reactor](decisions/pinning.md)
+- [What the slowest writes wait for, and why reactors are not pinned](decisions/pinning.md)
 - [Plain reads](decisions/plain-reads.md)
 - [One window for the whole process](decisions/process-window.md)
 - [Pub/sub across regions](decisions/pubsub.md)
@@ -186,6 +186,7 @@ This index is generated from the files' titles, by `go test ./test/manual -updat
 - [Tests that failed on a busy host](reviews/flaky-tests.md)
 - [A second checker that shares no code](reviews/independent-check.md)
 - [A second reading of the tests that were made less strict](reviews/loosened-tests.md)
+- [A test of quick handovers, recycled buffers and their neighbours](reviews/quick-handovers-and-recycled-buffers.md)
 - [Quiescence, backup journals and followers' applying, tried on real nodes](reviews/quiescence-journals-and-followers.md)
 - [A review of the tests that were changed](reviews/review-of-changed-tests.md)
 - [Trying to lose a write through copies, founding and drafts](reviews/review-of-copies-and-founding.md)
@@ -601,7 +602,7 @@ This index is generated from the files' titles, by `go test ./test/manual -updat
 - [One missing claim stopped other pods, and the note's volume was too small](bugs/operations/kubernetes-missing-claim-and-small-note.md)
 - [A rollout took a region's quorum, and a new disk left its zone](bugs/operations/kubernetes-rollouts-and-claims.md)
 - [`INFO` said `loading:0` while a node was loading](bugs/operations/loading-node-says-it-is-not.md)
-- [A new cluster of many shards is ready late (open)](bugs/operations/many-shards-are-ready-late.md)
+- [A new cluster of many shards was ready late](bugs/operations/many-shards-are-ready-late.md)
 - [A node exited because its own port was in use](bugs/operations/node-exits-on-its-own-port.md)
 - [One failed call made status call a backup failing](bugs/operations/one-failed-call-fails-status.md)
 - [A node that never opened its disk was never replaced](bugs/operations/opening-node-is-never-replaced.md)

@@ -49,4 +49,4 @@ That is 1 to 3%, at the edge of the noise, where an earlier trial had shown 6%. 
 
     go tool pprof -proto reference/cpu.pprof history/cpu.pprof > cmd/homestead/default.pgo
 
-Take those from a build with `-trimpath`. Today's profile merges three: `shop.json` at 400,000, the reference at 1,500,000, and `history.json` at 300,000 with 128 MiB a node. Its gain has not been timed alone.
+Take those from a build with `-trimpath`. Today's profile merges four: `shop.json` at 400,000, the reference at 1,000,000, the reference over unpipelined connections with TLS, and `history-json.json` at 300,000 with 64 MiB a node. Its gain has not been timed alone.
