@@ -187,3 +187,12 @@ func TestALeadGoesBackUnlessItsNodeStallsInEverySpan(t *testing.T) {
 		}
 	}
 }
+
+// A dead node's heirs would otherwise count such leads as about to go back, and so keep its leads to themselves.
+func TestALeadGoesBackToANodeWithASurplusOnlyIfThatEvensThemOut(t *testing.T) {
+	for surpluses, want := range map[[2]int]bool{{1, 0}: true, {0, 0}: true, {1, 1}: false, {2, 1}: false, {3, 1}: true, {3, 2}: false} {
+		if m := (Move{From: Load{Surplus: surpluses[0]}, To: Load{Surplus: surpluses[1]}}); m.Restores() != want {
+			t.Errorf("with surpluses of %v, whether it goes back is %v", surpluses, !want)
+		}
+	}
+}

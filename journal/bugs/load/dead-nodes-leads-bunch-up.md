@@ -9,4 +9,4 @@ In 6 of 13 seeds, one node still had two of a dead node's four leads after two s
 | Both heirs passed a lead to the same neighbour, which passed none on. It counted both as about to go back, since their planned nodes had one lead fewer. But that move would only have swapped the two counts. | A lead goes back to a node that is over its plan only if that evens them out. | 2 of 13 |
 | Of two equal takers, an heir chose by readiness. So the second heir could take the first one's only outlet. | It takes the later one in the plan. | None of 20 |
 
-**Test.** That one, now with four seeds.
+**Tests.** That one, now with four seeds, fails only if both fixes are taken out. `TestALeadGoesBackToANodeWithASurplusOnlyIfThatEvensThemOut` guards the first, and `TestOfTwoEqualTakersALeadSpreadsToTheLaterInThePlan` the second.
