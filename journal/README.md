@@ -199,6 +199,7 @@ This index is generated from the files' titles, by `go test ./test/manual -updat
 - [A newcomer's walk through the shorter manual](reviews/shorter-manual.md)
 - [Splits, expiring fields, pub/sub and the audit trail, on real nodes](reviews/splits-fields-and-pubsub.md)
 - [Trying the two-tier store](reviews/store-review.md)
+- [A second reading of two fixes around handovers, and a test of their neighbours](reviews/two-fixes-around-handovers.md)
 - [Three fault scripts had stopped reaching their faults](reviews/void-fault-scripts.md)
 - [Watches, shared waits, splits and restores, tried on real nodes](reviews/watches-splits-and-restores.md)
 - [Splitting shards, and speed work, that did not land](reviews/work-that-did-not-land.md)
