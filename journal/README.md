@@ -344,6 +344,7 @@ This index is generated from the files' titles, by `go test ./test/manual -updat
 - [Pipelines that keep halting outlasted a stop](bugs/clients/halting-pipelines-outlast-a-stop.md)
 - [An asyncio client that was idle through a restart repeated its next burst](bugs/clients/idle-asyncio-client-repeats-a-burst.md)
 - [An idle gateway's first write to each shard ended in `UNKNOWN` after its region had died](bugs/clients/idle-gateway-misses-its-regions-death.md)
+- [After a node's stop, an idle ioredis sent two writes to two nodes](bugs/clients/idle-ioredis-gets-two-masters.md)
 - [A SIGTERM split the pipeline of a client that had opened with `info`](bugs/clients/info-first-repeats-a-pipeline.md)
 - [After a restart, ioredis 5 sent each command to any node](bugs/clients/ioredis-picks-any-replica.md)
 - [ioredis was turned from node to node for ever](bugs/clients/ioredis-primary-flips.md)
