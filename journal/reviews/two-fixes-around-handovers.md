@@ -25,6 +25,7 @@ So labouring alone would not have found that bug. It also takes a backlog of far
 |---|---|
 | Shards that had been idle for 14 to 20 s | A message reached a far subscriber in 0.09 s, and sends reached blocked readers in 0.15 and 0.2. All of 16 keys that expired unread were deleted, and in a feed, within 14 s. An erased value had left the feed after 1.2 s. |
 | Three splits and a SIGTERM, under 24 pipelining clients of one gateway and one that never waits | Each of 49,772 confirmed writes ran once. The 24 clients' writes kept their order, and none that was refused ran. The gateway took no connection for about 0.6 s as it started again. |
+| At 8789bf5c, connections that are served together: 120 of them, to a region's client ports and its gateway, through nine SIGTERMs and two drains. Reads came singly, or a moment before or after a write. | Each of 696,000 replies had just the value that it should, and none was an error. The slowest took 1.5 s. A request met a closed connection 221 times, and whether those writes ran was not checked. |
 
 The client that never waits kept its connection until the SIGTERM, and 5,110 of its 21,166 writes got `TRYAGAIN` for a moving slot. That is far more than the others' share, probably as the gateway's former run has no room for the third split's shards.
 
@@ -40,4 +41,4 @@ The client that never waits kept its connection until the SIGTERM, and 5,110 of 
 - **`TestAPaceDoesNotStayAtItsLeastInVain` is easier in one way** than `TestAPaceThatShortensNoQueueIsGivenUp`, which it replaced in 8091cffa. It counts answers from 10 s after the flood begins, not 5. The former test now fails, with 583,157 answers where it wants 590,000. In return, that case's answers must come in 200 ms, not 1 s, and there is a second case. So a pace that is kept costs about 1% of those 30 s' answers.
 - The other tests that lost lines after 98eb3f37 are as strict, or went with the pins.
 
-Not tried: the independent checker, the race detector, and faults on real nodes.
+Not tried: the independent checker, the race detector, the cluster port, and kills, pauses or cuts of real nodes.
