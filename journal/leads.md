@@ -45,8 +45,9 @@ Models left these while testing or fixing. None has a script yet. "Seen" means t
 
 ## Clients, feeds and sends
 
-- Seen twice on busy hosts: in the test of planned steps with `-every-step`, a node that was drained and added again under load got no lead within two minutes. The same steps pass without load.
-- The seeded tests of `closing` miss 4 of 12 mutations, and those of `route` 3 of 33. The latter's model was narrowed after failures: one uplink delays all of a client's connections alike, and a lead rests for 6 s.
+- An ioredis that was idle through a stop [gets two masters at a `MOVED`](bugs/clients/idle-ioredis-gets-two-masters.md), and can then reorder unawaited writes, as on Valkey. The idle step of the test of planned steps rarely fails for that. `CLUSTERDOWN` in place of that redirect has not been tried.
+- Seen once, on two crowded cores: a node that had been restarted four times in two minutes got no lead back in the next two, while its region was idle.
+- The seeded model of `route` was narrowed after failures: one uplink delays all of a client's connections alike, and a lead rests for 6 s.
 - A new primary's barrier asks every node of the region, once for each shard and connection of a Node.js client.
 - When format 7 goes, so can `Layout.Orphaned`, `Kept.Watchers`, `Clients.HasWatchers` and `Exchange.whole`.
 - The cure for an idle asyncio client's repeats rests on a delay of 0.1 s. A loop that was slowed by 0.3 s a turn repeated nothing, in one run.
@@ -83,10 +84,15 @@ Models left these while testing or fixing. None has a script yet. "Seen" means t
 - The six seeds that stalled at bc403bae draw no split. Their causes in that tree are not traced.
 - A runner that wins an election and gives way before it serves counts as no handover. If it did, `TestADeadNodesLeadsSpreadOverItsRegion` would count 4 or 5 against its limit of 3.
 - The audit trail is in neither `homestead verify` nor the simulation. Pub/sub and fields' expiry have seeded tests of their own, and are not in `TestSeeds`.
+- The usual workloads build no backlog of far regions' entries, so they miss bugs in what a leader puts off, even when turns take time.
 
 ## Speed
 
-- The shop's slowest writes [wait for cores](decisions/pinning.md) in the kernel. Pins have not run on separate machines, nor on a kernel without `sched_vcpu_pack`, and a trial of them may pass by chance.
+- The shop's slowest writes [wait for cores](decisions/pinning.md) in the kernel, and pinning did not cure that.
+- Without pipelines, [a hop costs 1.4 to 1.5 times the direct run](measurements/one-request-at-a-time.md#served-together) at 300,000 a second, and 1.0 to 1.3 times at half of that. Frames from several reactors are the suspect.
+- 10,000 TLS connections take over 4 s to open under load. A `GET` of 20 kB costs four to eight times as much when it is passed on.
+- `Offloads` may undo itself if a lead costs its whole share, and `TestNoRuleUndoesAnother` leaves it out.
+- `TestAPaceDoesNotStayAtItsLeastInVain` allows 10 s to settle. The test that it replaced allowed 5, and would now count 583,000 answers where it wanted 590,000.
 - Rounds cost under two cores at any rate. The runtime's monitor and idle threads make a third of the context switches, for about 3% of the CPU.
 - [Weighing reactors by processor time](decisions/reactors.md#waiting-is-not-working) and [moving leads off full machines](decisions/leads-leave-full-machines.md) have run only in models of rented machines.
 - At 3,300,000 the generator keeps 12 of 32 cores, and the nodes fill the other 20.
@@ -101,11 +107,10 @@ Models left these while testing or fixing. None has a script yet. "Seen" means t
 - Input waits for the beat only on the cluster port and the first reactor. `bench` dates such a write from when it is read, so "the home's beat" is up to a beat too low.
 - [Keeping a write](decisions/keeping-a-write.md) costs about 20 µs over twelve copies, against a floor of 9. All twelve compress each JSON order (4.6% at full size) and expand each entry (1.9%). Leaders apply other regions' writes at once (3.6% of the shop).
 - A read of one member of a large collection takes 3 to 6 µs, as its misses do not overlap. `HGETALL` of a large hash costs 3 to 4 times Valkey's, and a `SET` of 20 kB 840 µs over six replicas.
-- A `GET` over 2,000 connections is a fifth behind Valkey's. Twice Valkey's rate is below an echo server's floor over loopback.
 - The generator is 11% cheaper, where a third was wanted. On `trips.json` at 400,000 it sends over 10 ms late. `bench` preloads large carts into history, so runs under 20 s overstate applying.
 - An idle node's threads [wake about 480 times a second](decisions/quiescence.md). No metric counts quiescent replicas.
 - A founding of 96 nodes is followed by 56 moves of replicas, which take 15 s.
-- 96 nodes with 512 shards are not ready in 90 s on six cores, as no cell quiesces before it is steady.
+- 96 nodes with 512 shards idle on 3.3 cores, and take 80 to 140 core-seconds to found. Starved of processors, they took 61 s to be ready and 31 s to take a region over, which is not traced.
 
 ## Splits and pub/sub
 
@@ -113,3 +118,4 @@ Models left these while testing or fixing. None has a script yet. "Seen" means t
 - Events are not compressed in the log, as effects are. A `PUBLISH` of 64 kB takes about 5 ms of CPU over twelve replicas.
 - `INFO` shows `cluster_format:7` in a gateway's first moments, so an import that starts just then takes fields' expiry for unsupported.
 - A split deletes the old copy one step at a time, at 35,000 keys a second.
+- A client that never waits for replies keeps its connection to a gateway that has started again for a third split. It probably gets `TRYAGAIN` for the new shards' slots until that is closed (5,110 of 21,166 writes in one run).

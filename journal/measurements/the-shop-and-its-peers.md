@@ -1,16 +1,17 @@
 # The shop, the reference and Valkey after the second round of speed work
 
-All ran on 32-core virtual machines that did nothing else, in turns with 0f80ce17, which is v0.8.0 with emulated disks. [The manual](../../docs/reference/performance.md) has the commands, and the latest rows. Its shop is of e7877c55, and its reference and Valkey of 3a74a240.
+All ran on 32-core virtual machines that did nothing else, in turns with 0f80ce17, which is v0.8.0 with emulated disks. [The manual](../../docs/reference/performance.md) has the commands, and the latest rows. Its shop is of c805b908, and its reference and Valkey of 3a74a240.
 
 | `shop.json` at 400,000, 60 s | Operations a core | The baseline's | Write p99 in the worst 10 s, ms | Read p99 |
 |---|---|---|---|---|
 | e1c26b07 | 43,800, 45,300, 44,200 | 28,100, 36,200, 35,700 | 81.7, 81.7, 81.2 | 8.1, 8.2, 7.5 |
 | a5038e87 | 51,600, 50,600, 49,200 | 28,100, 35,700, 36,000 | 82.7, 82.9, 82.8 | 9.5, 7.3, 7.5 |
 | e7877c55 | 54,100, 52,800, 52,700 | 27,500, 33,700, 35,900 | 95.1, 97.5, 87.2 | 7.7, 15.6, 9.3 |
+| c805b908 | 55,900, 58,100, 59,600 | 28,400, 35,700, 34,300 | 82.2, 77.0, 75.9 | 6.5, 6.9, 5.8 |
 
-Against the baseline's undisturbed runs that is 1.47 times the work a core, and against its median that day 1.57.
+The last row is 1.69 times the baseline's median, and 1.63 times its best run. Two of its runs pass the workload's limit of 80 ms, and none the aims of 75 and 5. The first run of each build is its worst.
 
-**The burst's p99 has got worse as its CPU has fallen.** The hypervisor took almost nothing in the first and third runs of e7877c55, so noise does not explain them. The cause is not traced. The suspects are reactors that part later, and clients that are looked at less often. On a faster host, one run of 30 s had 68,900 a core, with 74.7 and 3.9 ms in its worst 10 s. No baseline ran beside it.
+**At e7877c55 the burst's p99 had got worse as its CPU fell.** The hypervisor took almost nothing in the first and third runs of e7877c55, so noise does not explain them. It [did not clearly recur](../decisions/pinning.md), and its cause was never traced. On a faster host, one run of 30 s had 68,900 a core, with 74.7 and 3.9 ms in its worst 10 s. No baseline ran beside it.
 
 | Other runs | Result |
 |---|---|
