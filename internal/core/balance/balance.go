@@ -139,8 +139,9 @@ func (m Move) supplied() bool { return m.To.Withheld <= m.From.PeakWithheld+marg
 
 // calm is what a planned node's stalls must be for its lead to go back. One without leads looks seldom and wakes slowly, so
 // its worst span may be twice a leader's on the same machine. Its best tells more, and no bad spell of the holder's excuses that.
+// The limit is well below that of Quiets, or one lull would bring back a lead that must leave again.
 func (m Move) calm() bool {
-	return m.To.Stalled < 1.5*m.From.Stalled+clearStalls && m.To.PeakStalled <= 2.5*m.From.PeakStalled+2*clearStalls
+	return m.To.Stalled < m.From.Stalled+clearStalls && m.To.PeakStalled <= 2.5*m.From.PeakStalled+2*clearStalls
 }
 
 // bears reports that the taker would have at most half as many leads again as it is planned to. Batching hides how

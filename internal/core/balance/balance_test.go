@@ -177,9 +177,9 @@ func TestAFullMachineOffloadsToAnyThatKeepsUp(t *testing.T) {
 	}
 }
 
-// The figures are the best and worst spans of a holder and a planned node, as real processes gave them.
+// The figures are the best and worst spans of a holder and a planned node, as real or simulated processes gave them.
 func TestALeadGoesBackUnlessItsNodeStallsInEverySpan(t *testing.T) {
-	for stalls, want := range map[[4]Percent]bool{{0, 10, 0, 22}: true, {6, 11, 5, 26}: true, {3, 6, 0, 15}: true, {3, 14, 13, 20}: false, {1, 3, 4, 25}: false} {
+	for stalls, want := range map[[4]Percent]bool{{0, 10, 0, 22}: true, {6, 11, 5, 26}: true, {3, 6, 0, 15}: true, {3, 14, 13, 20}: false, {1, 3, 4, 25}: false, {5, 6, 10, 17}: false} {
 		var m Move
 		m.From.Stalled, m.From.PeakStalled, m.To.Stalled, m.To.PeakStalled = stalls[0], stalls[1], stalls[2], stalls[3]
 		if m.Restores() != want {
