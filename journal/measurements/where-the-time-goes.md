@@ -173,3 +173,7 @@ One generator of the twenty could not keep to its schedule. It made 87% of the r
 - Leads changed hands 959 times in 810 s.
 
 I had expected the quarter's result, since each node carries the same load. But among 48 machines some are always robbed, and their neighbours must have room for their leads.
+
+## The whole load, with room on each machine
+
+**The question.** The last run refused 2 to 3% of writes on machines that were full. Since then an overloaded node keeps its throughput, leads leave full machines, and reactors are weighed by processor time. Those ran only in models of rented machines. Does the whole load now stay under 0.1% in every phase, if a node has eight cores? Twelve machines cannot tell, as they already refuse nothing: the refusals came from the few robbed machines that a large cluster always has, and from the last five minutes of the burst. So the cluster has 48 nodes again. Its twenty generators get six cores each, as one with four could not keep its schedule.
