@@ -128,6 +128,10 @@ The copies last three or four seconds, of which the window takes half a second t
 
 **Refusals for 40 s after a split** had been seen once. Every gateway restarted within two seconds of the order, and a stop lets nobody in for as long as any client's pipeline goes on, which may be two minutes. `TestAGatewayServesThroughSplits` has such a client, and found the gateway's port closed after the split had ended. That run's logs were not kept, so this is the likely cause and not a proven one. A gateway now starts with room for two more splits. A third still restarts it, and the same client then kept its port closed again. So a gateway's next run now begins as soon as the last has closed its ports, and serves beside it until the old clients have gone. Its port was closed for 0.15 s, in one run. For that time each has buffers of its own. Room for every possible split was not tried: that is 16,384 shards in each table that a gateway or a connection keeps.
 
+**The old run cannot reach the new shards.** So a client that never waits for a reply, and thus keeps its connection, gets `TRYAGAIN` for their keys until the stop ends, in two minutes at most. One run had 5,110 such refusals in 21,166 writes. That stays. Closing the connection sooner would cut a pipeline, which some libraries then send again whole, and a refusal is the lesser harm. Any client that waits for its replies is closed within seconds. The test now has such a client add to 64 counters through three splits, and checks that each has exactly what was confirmed.
+
+**Clients of nodes connect again once for each split,** as the nodes restart in place. That stays too. It is the stop of a rolling restart, which every client has to outlive anyway, and the alternative is spare stores in every node of every cluster. A script's twelve clients that dial again waited at most 1.53 s for a write, restart and switch included, in two runs from 3 shards to 6.
+
 **The tens of thousands of unknown outcomes** in recorded runs are a few connections. In a run with 82,170, two bulk loaders' pipelines made 63,160, and one of those was on a node that had been killed.
 
 **An export or a single backup** now waits only for the new shards whose slots its parents' logs have closed.

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"flag"
 	"fmt"
-	"io"
 	"maps"
 	"math/rand/v2"
 	"net"
@@ -324,7 +323,40 @@ func TestASplitThatIsHeldUpStopsNoExportOrBackup(t *testing.T) {
 	w.expectTool(true, "waiting", "shards", "--addr", addr)
 }
 
+// A streamer adds to some counters in turn. It never waits for a reply, so no stop can tell where its pipeline ends.
+type streamer struct {
+	stopped           atomic.Bool
+	applied, possibly [64]int64
+}
+
+func (s *streamer) key(request int) string {
+	return fmt.Sprintf("{streamed%d}", request%len(s.applied))
+}
+
+func (s *streamer) send(c net.Conn) {
+	for request, err := 0, error(nil); err == nil && !s.stopped.Load(); request++ {
+		_, err = fmt.Fprintf(c, "INCR %s\r\n", s.key(request))
+		time.Sleep(time.Millisecond)
+	}
+}
+
+// tally reads until the connection is closed. A request that has no reply by then must not have run.
+func (s *streamer) tally(c net.Conn) error {
+	for request, replies := 0, bufio.NewScanner(c); replies.Scan(); request++ {
+		switch counter, reply := request%len(s.applied), replies.Text(); {
+		case strings.HasPrefix(reply, ":"):
+			s.applied[counter]++
+		case strings.HasPrefix(reply, "-UNKNOWN"):
+			s.possibly[counter]++
+		case !strings.HasPrefix(reply, "-TRYAGAIN"):
+			return fmt.Errorf("request %d got %q", request, reply)
+		}
+	}
+	return nil
+}
+
 // A gateway starts again only for its third split. Its old clients may take two minutes to go, and must not keep new ones out.
+// They are refused the new shards' keys meanwhile, but are not cut off amid a pipeline.
 func TestAGatewayServesThroughSplits(t *testing.T) {
 	takeRoom(t)
 	w := open(t, devtest.Start(t, dev.Options{Shards: 2, Workload: &workload.Workload{Regions: []string{usWest, usEast}, RTTMillis: [][]float64{{0, 10}, {10, 0}}}}).ManifestPath())
@@ -338,12 +370,9 @@ func TestAGatewayServesThroughSplits(t *testing.T) {
 	}
 	loader, kept := dial(), dial()
 	defer func() { _, _ = loader.Close(), kept.Close() }()
-	go func() { _, _ = io.Copy(io.Discard, loader) }()
-	go func() { // which never waits for a reply, so that no stop could tell where its pipeline ends
-		for err := error(nil); err == nil; time.Sleep(time.Millisecond) {
-			_, err = io.WriteString(loader, "INCR loaded\r\n")
-		}
-	}()
+	stream, tallied := new(streamer), make(chan error, 1)
+	go stream.send(loader)
+	go func() { tallied <- stream.tally(loader) }()
 
 	replies := bufio.NewReader(kept)
 	for _, to := range []string{"4", "8"} {
@@ -366,4 +395,22 @@ func TestAGatewayServesThroughSplits(t *testing.T) {
 		}
 		return errors.Join(errs...)
 	})
+
+	stream.stopped.Store(true)
+	select {
+	case err := <-tallied:
+		w.must(err)
+	case <-time.After(patience):
+		t.Fatal("the gateway has kept a connection from before, which cannot reach the new shards")
+	}
+	for counter, applied := range stream.applied {
+		key, count := stream.key(counter), int64(0)
+		w.eventually("a counter", func() (err error) {
+			count, err = later.IncrBy(t.Context(), key, 0).Result()
+			return err
+		})
+		if count < applied || count > applied+stream.possibly[counter] {
+			t.Errorf("%s is %d, after %d confirmed additions and %d unknown ones", key, count, applied, stream.possibly[counter])
+		}
+	}
 }
