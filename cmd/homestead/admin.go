@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"io"
@@ -11,6 +12,8 @@ import (
 	"github.com/redis/go-redis/v9"
 	"github.com/redis/go-redis/v9/logging"
 	"github.com/spf13/cobra"
+
+	"github.com/homestead-db/homestead/internal/base/wire"
 )
 
 const (
@@ -20,7 +23,8 @@ const (
 )
 
 func newFinishUpgradeCommand() *cobra.Command {
-	return newAdminCommand("FINISH-UPGRADE", &cobra.Command{
+	var target adminTarget
+	cmd := &cobra.Command{
 		Use:   "finish-upgrade --addr NODE",
 		Short: "Turn on a new release's features, once every node runs it",
 		Long: `Turn on a new release's features, once every node runs it.
@@ -28,7 +32,25 @@ func newFinishUpgradeCommand() *cobra.Command {
 Until this order the cluster writes the previous release's format, so any node
 can go back to that release. Afterwards none can. Give it once, to any node.`,
 		Args: cobra.NoArgs,
-	})
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			reply, err := target.ask(cmd, "FINISH-UPGRADE")
+			if err == nil {
+				_, err = fmt.Fprintln(cmd.OutOrStdout(), reply+earlierUpgradeNotice(reply))
+			}
+			return err
+		},
+	}
+	target.addFlags(cmd)
+	return cmd
+}
+
+// earlierUpgradeNotice explains the reply of a node that has yet to be upgraded, which finishes the upgrade to its own release.
+func earlierUpgradeNotice(reply string) string {
+	var format wire.Version
+	if _, err := fmt.Sscanf(reply, "The upgrade is finished: the cluster writes format %d.", &format); err != nil || format >= wire.Newest {
+		return ""
+	}
+	return fmt.Sprintf("\nThat was the upgrade to the earlier release that this node still runs. For format %d, upgrade every node, and repeat this command.", wire.Newest)
 }
 
 func newDrainCommand() *cobra.Command {
@@ -171,11 +193,22 @@ func askAdmin(ctx context.Context, options redis.Options, words ...string) (repl
 		time.Sleep(nodesPollInterval)
 		reply, err = client.Do(ctx, request...).Text()
 	}
+	return reply, withRemedy(err, options)
+}
+
+// withRemedy says what to do about the errors that come from a missing flag, or from a node of an earlier release.
+func withRemedy(err error, options redis.Options) error {
 	switch {
 	case errors.Is(err, io.EOF) && options.TLSConfig == nil:
-		err = errClosed
+		return errClosed
+	case errors.As(err, new(x509.UnknownAuthorityError)):
+		return fmt.Errorf("%w; give --ca-file with the authority of the node's certificate, such as the cluster's ca.pem", err)
 	case redis.HasErrorPrefix(err, "NOAUTH"):
-		err = errors.New("the node wants a password; give --user, and the password in $" + passwordVariable + " or on standard input")
+		return errors.New("the node wants a password; give --user, and the password in $" + passwordVariable + " or on standard input")
+	case redis.HasErrorPrefix(err, "WRONGPASS") && options.Username == "":
+		return fmt.Errorf(`%w Without --user, the user is "default"`, err)
+	case redis.HasErrorPrefix(err, "HS.ADMIN takes "):
+		return errors.New("the node runs an earlier release, which does not have this command")
 	}
-	return reply, err
+	return err
 }

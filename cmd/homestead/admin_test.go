@@ -2,7 +2,10 @@ package main
 
 import (
 	"context"
+	"crypto/tls"
+	"crypto/x509"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"slices"
@@ -13,6 +16,7 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
+	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/core/directory"
 )
 
@@ -76,6 +80,30 @@ func TestAQuestionOutlastsTheDrainOfItsNode(t *testing.T) {
 func TestAQuestionOutlastsAPauseOfItsNode(t *testing.T) {
 	if err := askAfter(t, "-TRYAGAIN: the node was paused\r\n"); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestAnErrorNamesItsRemedy(t *testing.T) {
+	for reply, want := range map[string]string{
+		"-WRONGPASS invalid username-password pair or user is disabled.\r\n": "--user",
+		"-ERR HS.ADMIN takes STATUS, NODES or TOP\r\n":                       "an earlier release",
+	} {
+		if err := askAfter(t, reply); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%q gave %v", reply, err)
+		}
+	}
+	untrusted := &tls.CertificateVerificationError{Err: x509.UnknownAuthorityError{}}
+	if err := withRemedy(untrusted, redis.Options{}); !strings.Contains(err.Error(), "--ca-file") {
+		t.Error(err)
+	}
+}
+
+func TestFinishingAnEarlierUpgradeSaysSo(t *testing.T) {
+	for format, noticed := range map[wire.Version]bool{wire.Newest - 1: true, wire.Newest: false} {
+		reply := fmt.Sprintf("The upgrade is finished: the cluster writes format %d.", format)
+		if notice := earlierUpgradeNotice(reply); (notice != "") != noticed {
+			t.Errorf("format %d gave %q", format, notice)
+		}
 	}
 }
 

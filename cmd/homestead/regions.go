@@ -191,6 +191,9 @@ func (c *regionChange) notWorking() string {
 
 func (c *regionChange) remove(ctx context.Context) error {
 	if err := c.introduce(ctx, c.takesPart); err != nil {
+		if c.region.Name == "" && strings.Contains(err.Error(), "lists no region") { // whose advice is for an addition
+			return fmt.Errorf("%s knows no region %q: `homestead regions` lists them", c.options.Addr, c.name)
+		}
 		return err
 	}
 	if c.at(membership.Member) {
