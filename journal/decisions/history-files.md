@@ -72,3 +72,14 @@ We have not separated the causes. The candidates:
 - A key that is not in the hot tier is looked for in history too, and blocks are now compressed.
 
 The next thing to try is to keep long hot values in files as well, behind a pointer. Collections and snapshots already work by marks, and need only look at both tiers.
+
+## Values that are overwritten
+
+**Long values that are overwritten again and again cost more than in v0.3.0.** These are untagged keys set at random, in one run each on one machine (`-bench Overwrites`).
+
+| Data; value | CPU for a write, µs: v0.3.0; with history files | Bytes to disk for a byte written: v0.3.0; with history files |
+|---|--:|--:|
+| 100 MB; 4 kB | 40; 46 | 0.9; 1.4 |
+| 1 GB; 1 kB | 78; 125 | 2.6; 3.5 |
+| 1 GB; 4 kB | 154; 202 | 2.6; 3.0 |
+| 1 GB; 100 kB | 923; 948 | 2.4; 2.7 |
