@@ -78,6 +78,20 @@ With fading left on, the best rate followed the answers down, and would have hal
 
 The onset is back at 1.3 s, from 4.5. What tells a stand-in from a flood is that its new calls are first stuck for a second, behind the takeover. A flood's are never under way for that long. So 64 calls that are 0.9 s old put any flood off for 3 s. A first try compared the calls under way with the best rate, but a flood's own queue passed that test.
 
+## A pace that came back too slowly
+
+Once the delay that is left had become the base, the pace rose from its floor by 1% a round, which took 4.5 s. The test of that had been given 10 s to settle in place of 5, and so passed. The pace now rises twice as fast, until the first round with a queue. These are the model's 30 s after the first 5, in which it could answer 600,000.
+
+| Rise in a round | Answers, of 590,000 wanted | Longest wait, of 200 ms allowed |
+|---|--:|--:|
+| 1% | 583,157 | |
+| **2%** | **591,131** | **196** |
+| 3% | 593,834 | 206 |
+| 5% | 595,958 | 243 |
+| 1% more in each round, as on idle processors | 595,004 | 275 |
+
+A queue shows only a round trip later, so a quicker rise overshoots further. Only 2% meets both limits, and it was chosen for that.
+
 ## Reads that nearly fill the processors
 
 `flood_makes_reads_wait.py` doubles the reads too, on three cores. It asks for one second with a median read under 100 ms. One run each, two at a time on quiet cores:

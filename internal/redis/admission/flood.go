@@ -38,7 +38,8 @@ const (
 	leastCut, mostCut, leastPace = 0.04, 0.3, 0.65
 	mostWaived                   = 0.5
 	// It rises by leastRise in a round without a queue, and by as much more as the processors have had room, up to mostRise.
-	leastRise, mostRise = 0.01, 0.1
+	// What was cut in vain comes back by rebasedRise. Any faster, and it overshoots before a queue shows.
+	leastRise, mostRise, rebasedRise = 0.01, 0.1, 0.02
 	// burstTime is how much of the pace may be saved up, as calls come in bunches.
 	burstTime = 50 * time.Millisecond
 )
@@ -59,6 +60,8 @@ type flood struct {
 	// leastFor does the same with the time at the least pace, and firstQueue is what stood as the flood began.
 	leastFor, firstQueue time.Duration
 	barredUntil          time.Duration
+	// rebased says that no round has had a queue since the base was raised, so that the pace was cut for a delay that it did not make.
+	rebased bool
 
 	credit                     float64 // calls
 	beganAt, creditedAt, metAt time.Duration
@@ -193,7 +196,7 @@ func (f *flood) advance(full func() bool, now time.Duration) {
 		f.queuedFor = min(f.queuedFor+span, onsetTime)
 	default:
 		f.beganAt, f.creditedAt, f.metAt, f.credit, f.queuedFor = now, now-burstTime, now, 0, 0
-		f.leastFor, f.firstQueue = 0, standing
+		f.leastFor, f.firstQueue, f.rebased = 0, standing, false
 		f.steer(true, answers, least, standing-f.base)
 		f.lasts.Store(true)
 	}
@@ -208,12 +211,14 @@ func (f *flood) judgePace(answers, least float64, standing, span time.Duration) 
 		return true
 	}
 	if helps = standing <= f.firstQueue/2 && answers >= leastYield*least; helps {
-		f.leastFor, f.base = 0, standing
+		f.leastFor, f.base, f.rebased = 0, standing, true
 	}
 	return helps
 }
 
 func (f *flood) steer(full bool, answers, least float64, queue time.Duration) {
+	drained := f.rounds[0].delay()-f.base <= floodDelay
+	f.rebased = f.rebased && drained
 	switch {
 	case !full:
 		f.rise = min(f.rise+leastRise, mostRise)
@@ -221,7 +226,9 @@ func (f *flood) steer(full bool, answers, least float64, queue time.Duration) {
 	case queue > floodDelay:
 		cut := min(max(float64(queue-floodDelay)/float64(floodDrainTime), leastCut), mostCut)
 		f.pace, f.rise = max(answers*(1-cut), least), 0
-	case f.rounds[0].delay()-f.base <= floodDelay:
+	case f.rebased:
+		f.pace, f.rise = f.pace*(1+rebasedRise), 0
+	case drained:
 		f.pace, f.rise = f.pace*(1+leastRise), 0
 	}
 }

@@ -125,7 +125,7 @@ func TestAPaceDoesNotStayAtItsLeastInVain(t *testing.T) {
 		p, s := newProcess(20, 0)
 		p.crowd()
 		s.rate, p.lag = 40, lag
-		p.run(10*time.Second, s)
+		p.run(5*time.Second, s)
 		p.run(30*time.Second, s)
 		s.expect(t, 29_500*20, longest)
 	}
