@@ -19,7 +19,7 @@ A process whose own threads fill the machine seems to stall too. Its leads then 
 
 A leader sets the best of its last three spans of 4 s against a member's worst. It moves if that is half as much again, and 3 points more. So one long pause moves nothing, nor does chance among machines that are alike, and a noisy machine keeps its leads for 10 to 16 s. They go back once it has been about as quiet as their holder for 12 s, and has rested for 24. That goes by the best spans. By the worst, one bad spell of the holder's sent four leads back to a machine that stalled four times as much. And on a crowded host a node without leads had worst spans of 17 to 26% beside its holder's 10, so that it once got none back in 90 s.
 
-The best span may be 3 points over the holder's. Allowing half as much again too left no gap between going and coming back. With stalls of 2, 5 and 20%, leads then returned to the noisiest machine in 16 of 48 simulated runs of 106 s, and now do in none. The test's one seed had passed by luck.
+The best span may be 3 points over the holder's. Allowing half as much again too left no gap between going and coming back. With stalls of 2, 5 and 20%, leads then returned to the noisiest machine in 16 of 48 simulated runs of 106 s, and now do in none. The test's one seed had passed by luck. A second reader's 48 other seeds had 12 returns before and none after. But 48 more, with other stalls, had 3. So a return is rare, and still possible.
 
 All can leave at once, as stalls do not follow a lead. A taker gets at most half as many again as its plan, must stay under 75% of its machine, and must have been saturated no more often than the giver in the last minute. If a burst saturates it, the leads go straight back: stalls cost a tail, and a full node costs refusals.
 

@@ -31,6 +31,8 @@ Each machine's recorded steal and stalls were replayed for 300 s into the simula
 
 So a third of the gain is given up to keep leads steadier. Longer rests, and a check of the planned node's room before a lead goes back, saved no handovers. The replay is a model: it has no late turns, and a move costs nothing in it. The rule has not run on separate machines.
 
+The price is that [a lead which fits nowhere is passed round](../bugs/load/a-lead-that-fits-nowhere.md).
+
 No rule can do much more there. Late in the burst the mean machine had 1.5 idle cores, so whole regions were at the edge.
 
 ## A wrong guess

@@ -291,3 +291,33 @@ func TestALeaderThatIsToldToStopAwaitsNoOtherRegionsTakeover(t *testing.T) {
 		})
 	}
 }
+
+// Its cells are quiescent by the time that it is well, so no write makes their leaders look.
+func TestANodeThatKeptRestartingGetsItsLeadsBackInAnIdleRegion(t *testing.T) {
+	t.Parallel()
+	for ailment, within := range map[health.Supply]time.Duration{{}: 10 * second, {Stalled: 0.2}: 25 * second, {Strained: true, Taken: 1}: 20 * second} {
+		playOn(t, wideLayout(3, 6), 1, func(w *world) {
+			w.run(10 * second)
+			even, victim := w.leads(usEast), w.nodesIn(usEast)[1]
+			user := w.probe(w.gateway(usEast), w.homed(usEast, "user"), true)
+			for _, restart := range []func(...*process) func(){w.kill, w.wipe, w.reboot} {
+				w.after(second, restart(victim))
+				w.run(w.between(2*second, 12*second))
+			}
+			restart := w.kill(victim)
+			w.stop(user)
+			w.run(second)
+			restart()
+			w.until("its start", func() bool { return victim.life != nil })
+			if victim.life.supply = ailment; ailment.Stalled > 0 {
+				w.run(40 * second)
+				w.expect(len(victim.led()) == 0, "while only it stalls, the leads are %v", w.leads(usEast))
+			} else if ailment.Strained {
+				w.run(40 * second)
+			}
+			victim.life.supply = health.Supply{}
+			w.run(within)
+			w.expect(slices.Equal(w.leads(usEast), even), "%v after %+v the leads are %v, not %v", within, ailment, w.leads(usEast), even)
+		})
+	}
+}

@@ -152,3 +152,34 @@ func TestASlowMachineThatCannotKeepUpGivesALeadAway(t *testing.T) {
 		w.expect(len(slow.led()) == 3 && w.coverage[handover] == 1, "after %d handovers the leads are %v", w.coverage[handover], w.leads(usEast))
 	})
 }
+
+// The region has one lead more than it can carry, and that costs its whole share wherever it goes.
+func TestALeadThatFitsNowhereIsNotPassedRound(t *testing.T) {
+	t.Parallel()
+	l := wideLayout(3, 12)
+	l.regions = 2
+	playBug(t, "a-lead-that-fits-nowhere", l, "passed round", func(w *world) {
+		w.run(10 * second)
+		slow := w.nodesIn(usEast)[0]
+		clear(w.coverage)
+		const span, step = 60 * second, 10 * millisecond
+		for range span / step {
+			for _, p := range w.nodesIn(usEast) {
+				led := p.led()
+				excess := len(led) - 4
+				if p == slow {
+					excess++
+				}
+				p.life.supply = health.Supply{Taken: 0.78 + 0.1*float64(excess), Strained: excess > 0}
+				p.life.worked += step / 10 * time.Duration(len(led)*len(p.life.reactors))
+				for _, shard := range led {
+					w.read(p, w.userIn(usEast, shard), history.Bounded)
+				}
+			}
+			w.run(step)
+		}
+		handovers := w.coverage[handover]
+		w.expect(handovers <= int(span/(2*second)), "%d handovers did not wait for the last to show", handovers)
+		w.expect(handovers <= 6, "leads were passed round %d times", handovers)
+	})
+}

@@ -70,6 +70,7 @@ var rareEvents = []string{
 	"a deadline was checked",
 	"fault: two regions are emptied",
 	"fault: among quiescent replicas",
+	"fault: stalls",
 	"fault: orderly stop in a rush",
 	"the format has risen",
 	"a region was added",
