@@ -177,3 +177,18 @@ I had expected the quarter's result, since each node carries the same load. But 
 ## The whole load, with room on each machine
 
 **The question.** The last run refused 2 to 3% of writes on machines that were full. Since then an overloaded node keeps its throughput, leads leave full machines, and reactors are weighed by processor time. Those ran only in models of rented machines. Does the whole load now stay under 0.1% in every phase, if a node has eight cores? Twelve machines cannot tell, as they already refuse nothing: the refusals came from the few robbed machines that a large cluster always has, and from the last five minutes of the burst. So the cluster has 48 nodes again. Its twenty generators get six cores each, as one with four could not keep its schedule.
+
+One run of 1a3eee8e, which cost 174 core-hours. **Only the burst refused too much: 0.18% of its writes.** No answer was wrong, with 79 million reads in the audit. These machines were as noisy as the last: their hosts took 1.1 cores of eight on average, and over 5 from one for ten seconds. Every generator kept its schedule.
+
+| | Peak | Region away | Its return | Burst of ten minutes |
+|---|--:|--:|--:|--:|
+| Cores of all nodes; times the limit | 54; 4.5 | | | 106; 3.6 |
+| Write p50; p99, ms | 81; 223 | 98; 711 | 82; 278 | 91; 536 |
+| Read p50; p99, ms | 8; 103 | 8; 237 | 7; 175 | 10; 230 |
+| Writes refused | None | 0.002% | 0.006% | **0.18%** |
+| Reads refused | None | 0.05%, all in the first 3 s | 0.009% | 0.03% |
+| Share of time stalled: mean; worst machine | 8%; 36% | 4%; 21% | 7%; 29% | 6%; 21% |
+
+The dead region was writable after 2.3 s, and 6.2 s after it restarted. Its nodes had caught up after 46 s. Leads changed hands 1,062 times.
+
+The mean machine had three idle cores in the burst, and the refusals came in spells of 5 to 20 s on one or two machines. Some began as a host took half of a machine. Others began as [leads came back to a node all at once](../bugs/load/leads-came-back-at-once.md).

@@ -84,6 +84,10 @@ func (p *Processors) Code(c *wire.Codec) {
 // swamped reports that others take nearly all the time that the node asks for, so that its turns are prompt only by luck.
 func (p *Processors) swamped() bool { return p.Withheld >= 3*Starved }
 
+// Doubtful reports that the node has lately been in trouble, and that its own leads may not all fit. They about
+// double what it spends as a follower, and cost more while they are new.
+func (p *Processors) Doubtful() bool { return p.Trouble > 0 && 3*p.Taken >= hot }
+
 // Load is how loaded a node is.
 type Load struct {
 	// Surplus is the number of cells that it leads, less the number that it is planned to.
@@ -92,7 +96,7 @@ type Load struct {
 	// Changing says that it has gained or lost a lead too recently for Usage to show, or that it is Cold:
 	// it would have to read this lead's data into memory.
 	Changing, Cold bool
-	// Resting says that it has lately given this lead up for lack of room.
+	// Resting says that it has lately given this lead up for lack of room, or awaits its turn to have it back.
 	Resting bool
 }
 
@@ -234,9 +238,9 @@ func (m Move) Evens() bool {
 }
 
 // Restores reports whether a lead may go back to its planned node. A holder that is saturated does not wait for
-// that to rest or to be fed, unless it has fared clearly worse.
+// that to rest or to be fed, unless it has fared clearly worse, but only for the last move of each to show.
 func (m Move) Restores() bool {
 	welcome := !m.To.Resting && m.fits() && m.supplied() && m.calm()
-	burden := m.From.Saturated && !m.To.Saturated && m.From.Trouble+margin >= m.To.Trouble
+	burden := m.From.Saturated && !m.To.Saturated && m.From.Trouble+margin >= m.To.Trouble && !m.From.Changing && !m.To.Changing
 	return (m.To.Surplus <= 0 || m.To.Surplus+2 <= m.From.Surplus) && (welcome || burden)
 }

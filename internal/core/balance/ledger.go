@@ -27,6 +27,7 @@ type Ledger struct {
 	planned, borrowed  atomic.Int64
 	surplus, rate      atomic.Int64
 	changedAt, movedAt atomic.Int64
+	offeredAt          atomic.Int64
 	flights            atomic.Int64
 }
 
@@ -47,6 +48,7 @@ type Account struct {
 	borrowed       bool
 	surplus, rate  int64
 	countedFrom    time.Duration
+	offeredAt      time.Duration
 }
 
 // Open returns a new account.
@@ -103,8 +105,7 @@ func count(total *atomic.Int64, flag *bool, value bool) {
 
 // Load returns that of the node.
 func (a *Account) Load(own Processors, now time.Duration) Load {
-	changing := now-time.Duration(a.ledger.changedAt.Load()) < settleTime
-	return Load{Surplus: int(a.ledger.surplus.Load()), Processors: own, Changing: changing}
+	return Load{Surplus: int(a.ledger.surplus.Load()), Processors: own, Changing: a.ledger.changing(now)}
 }
 
 // MoveTo describes a handover of the replica's lead. All of the node's usage is put down to its leads.
@@ -120,4 +121,29 @@ func (a *Account) MoveTo(to Load, own Processors, now time.Duration) Move {
 func (a *Account) TakeTurn(now time.Duration) bool {
 	last := a.ledger.movedAt.Load()
 	return now-time.Duration(last) >= moveInterval && a.ledger.movedAt.CompareAndSwap(last, int64(now))
+}
+
+// Offers reports whether it is this replica's turn to have back a lead that its node gave up. One has its turn at a time, and
+// none while the node's last change has yet to show. Holders judge apart, and would all see the same room.
+func (a *Account) Offers(now time.Duration) bool {
+	if a.ledger.changing(now) {
+		return false
+	}
+	last := a.ledger.offeredAt.Load()
+	wait := now - time.Duration(last) - settleTime
+	if a.offeredAt == time.Duration(last) {
+		if wait < 0 {
+			return true
+		}
+		wait -= moveInterval // so that another goes next, if this one's holder declines
+	}
+	if wait < 0 || !a.ledger.offeredAt.CompareAndSwap(last, int64(now)) {
+		return false
+	}
+	a.offeredAt = now
+	return true
+}
+
+func (l *Ledger) changing(now time.Duration) bool {
+	return now-time.Duration(l.changedAt.Load()) < settleTime
 }

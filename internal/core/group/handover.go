@@ -37,8 +37,9 @@ func (g *Group) makeRoom(p *peer, own health.Fitness, now time.Duration) {
 	if g.respiteAbove = 0; move.Offloads() {
 		g.respiteAbove = from.Taken / 2
 	}
+	g.gaveWay = !move.Spreads()
 	switch {
-	case move.Spreads():
+	case !g.gaveWay:
 	case from.Withheld >= balance.Starved: // which shows without the lead too
 		g.respite.Begin(now, led, 0)
 		g.account.NoteFlight()
