@@ -6,6 +6,7 @@ HERE = pathlib.Path(__file__).resolve().parent
 ROOT = HERE.parent.parent
 ISOLATE = ["unshare", "-nm", "sh", "-c", 'ip link set lo up && mount -t tmpfs shm /dev/shm && exec "$@"', "-"]
 LIMIT_SECONDS = 900
+RELEASES = {"v0.2.0": "84b0eaa", "v0.3.0": "30c2e6e", "v0.5.0": "093aae1", "v0.7.0": "0afbe02d", "v0.8.0": "affb8150"}
 
 
 def listed(name):
@@ -19,6 +20,20 @@ def cases():
         script = str(path.relative_to(HERE))
         if path.parent.name != "lib":
             yield from [v for v in variants if v[0] == script] or [[script]]
+
+
+def fetch_modules(chosen, scratch):
+    """Fetches the Go modules that these cases build with, as they have no network. One that still lacks a module says so."""
+    text = "".join((HERE / case[0]).read_text() for case in chosen)
+    files = [HERE / "clients/earlier_go_redis.mod"] if any("earlier_go_redis" in case[0] for case in chosen) else []
+    for release, commit in RELEASES.items():
+        if f'"{commit}"' in text and f"OLD_{commit}" not in os.environ:
+            for kind in "mod", "sum":
+                with open(f"{scratch}/{release}.{kind}", "w") as file:
+                    subprocess.run(["git", "show", f"{commit}:go.{kind}"], cwd=ROOT, stdout=file, check=False)
+            files.append(f"{scratch}/{release}.mod")
+    for file in files:
+        subprocess.run(["go", "mod", "download", "-modfile", file], cwd=ROOT, check=False)
 
 
 def run(case, env, free):
@@ -61,8 +76,7 @@ def main():
     with tempfile.TemporaryDirectory() as scratch, concurrent.futures.ThreadPoolExecutor(shares) as pool:
         env = {"NEW": f"{scratch}/homestead", **os.environ, "PYTHONPATH": str(HERE), "PYTHONDONTWRITEBYTECODE": "1"}
         os.chmod(scratch, 0o711)
-        if any("earlier_go_redis" in case[0] for case in chosen):  # the scripts have no network, and say what they lack
-            subprocess.run(["go", "mod", "download", "-modfile", HERE / "clients/earlier_go_redis.mod"], cwd=ROOT, check=False)
+        fetch_modules(chosen, scratch)
         if "NEW" not in os.environ:
             subprocess.run(["go", "build", "-o", env["NEW"], "./cmd/homestead"], cwd=ROOT, check=True)
         runs = {pool.submit(run, case, env, free): case for case in chosen * options.times}
