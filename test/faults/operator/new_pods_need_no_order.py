@@ -1,11 +1,13 @@
 """The manifests of `init --kubernetes` go through a real API server. Its pods are then imitated with namespaces: a read-only root that has
 only the program, their user, their mounts, and a new IP address each time. A new pod for each node in turn must need no order, and lose nothing.
-Needs root, a static $NEW (CGO_ENABLED=0), and etcd, kube-apiserver and kubectl on the path."""
+Needs root, and etcd, kube-apiserver and kubectl on the path. Unless $NEW is static (CGO_ENABLED=0), it builds a program that is."""
 from lib.real import *
 import base64, itertools, ssl
 
 isolate("-m", "-n")
 os.environ["CGO_ENABLED"] = "0"
+if "NEW" in os.environ and subprocess.run(["ldd", os.environ["NEW"]], capture_output=True).returncode == 0:
+    del os.environ["NEW"]
 scratch, servers, pods, hosts, serial = tempfile.mkdtemp(), [], {}, {}, itertools.count(2)
 binary = os.path.abspath(build(scratch))
 os.chdir(scratch)
