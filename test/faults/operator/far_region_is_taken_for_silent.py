@@ -34,7 +34,7 @@ def conn(name):
 
 
 def start_on(machines):
-    os.environ["XDG_CACHE_HOME"] = f"{c.dir}/cache/{machines}"
+    os.environ["XDG_CACHE_HOME"] = f"{cache}/{machines}"
     c.start(*moved)
 
 
@@ -51,7 +51,8 @@ def user(door, key, command):
 
 
 Wired.init = init
-os.environ["XDG_CACHE_HOME"] = cache = tempfile.mkdtemp()
+cache = tempfile.mkdtemp()
+os.environ["XDG_CACHE_HOME"] = f"{cache}/first"
 with wired(regions=("us-west", "eu-west", "eu-north"), shards=2) as c:
     moved = c.regions["eu-west"] + c.regions["eu-north"]
     keys = {f"balance:{{{r}/u{i}}}": f"{r}-{i % 3 + 1}" for r in ("eu-west", "eu-north") for i in range(4)}

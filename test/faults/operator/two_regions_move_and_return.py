@@ -5,12 +5,14 @@ from lib.real import *
 
 
 def start_on(c, machines, names):
-    os.environ["XDG_CACHE_HOME"] = f"{c.dir}/cache/{machines}"
+    os.environ["XDG_CACHE_HOME"] = f"{cache.name}/{machines}"
     c.start(*names)
 
 
 regions = ("west", "east", "eu", "asia")[:globals().get("REGION_COUNT", 4)]
-with real(regions=regions, shards=2) as c:
+cache = tempfile.TemporaryDirectory()
+os.environ["XDG_CACHE_HOME"] = f"{cache.name}/first"
+with cache, real(regions=regions, shards=2) as c:
     moved = c.regions["west"] + c.regions["east"]
     rest = [n for n in c.names() if n not in moved]
     keys = [f"balance:{{{r}/u{i}}}" for r in ("west", "east") for i in range(20)]
