@@ -3,6 +3,7 @@
 package verify
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -104,8 +105,8 @@ func Run(ctx context.Context, cluster *Cluster, options Options) (*history.Histo
 // the same name share their partitions. There is a history even if there is an error.
 func Record(ctx context.Context, target *Target, name string, seed uint64, during func()) (*history.History, error) {
 	r := newRecorder(target, name)
-	if _, err := target.call(target.Endpoints[0], "HS.HOME", name); err != nil {
-		return &r.history, fmt.Errorf("%s: %w", target.Endpoints[0].Name, err)
+	if err := target.reach(name); err != nil {
+		return &r.history, err
 	}
 	var watchers sync.WaitGroup
 	watching, stop := context.WithCancel(ctx)
@@ -121,6 +122,20 @@ func Record(ctx context.Context, target *Target, name string, seed uint64, durin
 		r.history.Ops[i].Distance = r.distances[r.history.Ops[i].Node]
 	}
 	return &r.history, err
+}
+
+// reach checks that some endpoint serves this user, as any one may be down when a
+// recording begins. Otherwise it returns the first one's error.
+func (t *Target) reach(key string) error {
+	var first error
+	for _, e := range t.Endpoints {
+		_, err := t.call(e, "HS.HOME", key)
+		if err == nil {
+			return nil
+		}
+		first = cmp.Or(first, fmt.Errorf("%s: %w", e.Name, err))
+	}
+	return first
 }
 
 // recordWhile keeps the load on until during returns, and then audits.

@@ -217,6 +217,25 @@ func TestAWrongPasswordStopsARecorderAtOnce(t *testing.T) {
 	}
 }
 
+func TestARecorderStartsWhileItsFirstNodeIsDown(t *testing.T) {
+	target := startFake(t, "")
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _ = listener.Close() }()
+	go func() {
+		for socket, err := listener.Accept(); err == nil; socket, err = listener.Accept() {
+			_ = socket.Close()
+		}
+	}()
+	target.Endpoints = slices.Insert(target.Endpoints, 0, Endpoint{"west-2", "west", listener.Addr().String()})
+	began := false
+	if _, err := Record(t.Context(), target, "run", 1, func() { began = true }); err != nil || !began {
+		t.Fatalf("the load began: %v; the error is %v", began, err)
+	}
+}
+
 func FuzzSettle(f *testing.F) {
 	for _, reply := range []string{":16\r\n", "*2\r\n$1\r\nt\r\n*1\r\n$-1\r\n", "-TRYAGAIN: no\r\n", "*1\r\n+region\r\n"} {
 		f.Add([]byte(reply))
