@@ -62,7 +62,7 @@ def main():
     options = parser.parse_args()
     if os.geteuid() != 0:
         sys.exit("The scripts make namespaces and mounts, which takes root.")
-    failing = [c for c in cases() if {tuple(c), (c[0],)} & {tuple(words) for words in listed("failing.txt")}]
+    failing = listed("failing.txt")
     chosen = [c for c in (listed("quick.txt") if options.quick else cases()) if re.search(options.pattern, " ".join(c)) and not (options.skip_failing and c in failing)]
     chosen = [c for c in chosen if options.cores >= 8 or not c[0].startswith("load/")]
     if not chosen:
