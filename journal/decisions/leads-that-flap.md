@@ -58,7 +58,7 @@ One run before and one after, at the peak, with other changes between them and h
 
 ## A seed that these rules did not break
 
-One fresh seed of the simulation said that a node's slow disk had held users up for 5.3 s, where 5 are allowed. The lead had left that node after 1.8 s, and no request was refused. But a new member had just begun to copy the shard from it, in chunks of 512 bytes, and a copy keeps a source that still answers. The check counts the time until every replica is ready. Both the rule and the check are unchanged.
+One fresh seed of the simulation said that a node's slow disk had held users up for 5.3 s, where 5 are allowed. The lead had left that node after 1.8 s, and no request was refused. But a new member had just begun to copy the shard from it, in chunks of 512 bytes, and a copy keeps a source that still answers. The check counted the time until every replica was ready, and has [since been replaced](../measurements/seeds-of-the-release.md#a-check-that-timed-a-copy).
 
 ## Taken up again, after v0.8.0
 

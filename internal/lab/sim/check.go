@@ -16,6 +16,11 @@ const recoveryTime = 30 * second
 // unready says what one of the nodes is waiting for, if any is. Those that are excused
 // only count where they lead.
 func (w *world) unready(nodes []*process, excused ...*process) string {
+	return w.unreadyOf(nodes, excused, false)
+}
+
+// unreadyOf can leave out the replicas that have yet to join their cells, and so serve nobody.
+func (w *world) unreadyOf(nodes, excused []*process, onlyVoters bool) string {
 	leaders := make(map[topology.Region]int)
 	for _, p := range nodes {
 		needed := !slices.Contains(excused, p)
@@ -27,8 +32,8 @@ func (w *world) unready(nodes []*process, excused ...*process) string {
 			if c.Group().Retired() || !needed && !leads {
 				continue
 			}
-			if waiting := c.Status().Waiting; waiting != "" {
-				return fmt.Sprintf("a replica waits for %s\n  on %s", waiting, p.node.Name)
+			if s := c.Status(); s.Waiting != "" && (leads || !onlyVoters || !s.Nonvoter) {
+				return fmt.Sprintf("a replica waits for %s\n  on %s", s.Waiting, p.node.Name)
 			}
 			if leads {
 				leaders[p.node.Region]++
