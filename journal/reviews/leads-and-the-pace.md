@@ -1,6 +1,6 @@
 # A second reading of the last changes to leads and to the pace
 
-A tester who had written none of them read these at 1a3eee8e.
+A tester who had written none of them read these at 1a3eee8e, and one later fix.
 
 | Change or suspicion | Verdict |
 |---|---|
@@ -10,6 +10,20 @@ A tester who had written none of them read these at 1a3eee8e.
 | A node that was restarted four times got no lead back in two minutes, on two crowded cores | Not reproduced. See below. |
 
 The new limit has a price. A machine that steadily stalls 3 points more than its neighbours keeps the leads that it has, but gets none back after a restart.
+
+## Leads that come back one at a time
+
+[That fix](../bugs/load/leads-came-back-at-once.md) (4cb82270) only delays optional handovers, and changes no message. Its script ran with 36 other seeds, on three and six nodes.
+
+| The holders are | Runs | Leads came back |
+|---|--:|---|
+| Well | 12 | At least 3 s apart, and all within 13 s |
+| Saturated, on machines with room | 12 | The same |
+| Saturated, on full machines | 12 | Two or three within 100 ms in all six runs on three nodes, and in none on six |
+
+So it is incomplete where holders are full. `Offloads`, and a saturated holder's return, ignore the rest by which the node says whose turn it is. Two holders then see its last change end in the same report. That was so before the fix too. The plan was restored in every run.
+
+From reading alone: a saturated holder no longer returns a lead early to a member that is cold. And two replicas whose holders decline could keep taking the turn from a third, while their node is in trouble.
 
 ## The restarted node
 
