@@ -1,6 +1,6 @@
 # A feed gave up changes that silent replicas still had
 
-A model found it, testing feeds, with `test/faults/events/feed_gives_up_on_silent_logs.py`. Two regions lost their disks in turn while a feed had a backlog, and the other two then lost power for 40 s. Readers got `GAP`, though six logs had every change.
+A model found it, testing feeds on real processes. Two regions lost their disks in turn while a feed had a backlog, and the other two then lost power for 40 s. Readers got `GAP`, though six logs had every change.
 
 **Cause.** A replica said only that it could read on, so 30 s of silence counted as proof that it could not.
 
@@ -10,4 +10,4 @@ A model found it, testing feeds, with `test/faults/events/feed_gives_up_on_silen
 
 **A gap also skips later changes** that the logs still have, as it goes on from the present. That is meant. Each lane's log begins somewhere else, so going on from there could give a moved user's old value without the newer one, or a value after its erasure. The gap is appended after all that it skips, so no reader misses a change without being told.
 
-**Test.** `TestAFeedWaitsForSilentReplicasThatMayHaveItsChanges`.
+**Test.** `TestAFeedWaitsForSilentReplicasThatMayHaveItsChanges`. It takes the same steps as the first script, which is gone: on a quick host the feed caught up before the power cut, so the trial was void.
