@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/redis/go-redis/v9"
@@ -203,6 +204,8 @@ func withRemedy(err error, options redis.Options) error {
 		return errClosed
 	case errors.As(err, new(x509.UnknownAuthorityError)):
 		return fmt.Errorf("%w; give --ca-file with the authority of the node's certificate, such as the cluster's ca.pem", err)
+	case err != nil && strings.HasSuffix(err.Error(), "tls: certificate required"): // an alert, whose type is not exported
+		return fmt.Errorf("%w; give --cert-file and --cert-key-file, unless that is the port for peers", err)
 	case redis.HasErrorPrefix(err, "NOAUTH"):
 		return errors.New("the node wants a password; give --user, and the password in $" + passwordVariable + " or on standard input")
 	case redis.HasErrorPrefix(err, "WRONGPASS") && options.Username == "":

@@ -92,9 +92,14 @@ func TestAnErrorNamesItsRemedy(t *testing.T) {
 			t.Errorf("%q gave %v", reply, err)
 		}
 	}
-	untrusted := &tls.CertificateVerificationError{Err: x509.UnknownAuthorityError{}}
-	if err := withRemedy(untrusted, redis.Options{}); !strings.Contains(err.Error(), "--ca-file") {
-		t.Error(err)
+	const certificateRequired = tls.AlertError(116)
+	for want, cause := range map[string]error{
+		"--ca-file":   &tls.CertificateVerificationError{Err: x509.UnknownAuthorityError{}},
+		"--cert-file": &net.OpError{Op: "remote error", Err: certificateRequired},
+	} {
+		if err := withRemedy(cause, redis.Options{}); !strings.Contains(err.Error(), want) {
+			t.Error(err)
+		}
 	}
 }
 

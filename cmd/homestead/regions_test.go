@@ -2,6 +2,7 @@ package main
 
 import (
 	"io"
+	"strings"
 	"testing"
 
 	"github.com/redis/go-redis/v9"
@@ -29,6 +30,18 @@ func TestARegionThatAllListIsGivenUpBesideANodeThatIsNotReady(t *testing.T) {
 	addr := serveAdmin(t, map[string]any{"NODES": status.Roster{Regions: []string{"eu"}, Nodes: []status.Member{unready}, Whole: true}, "REMOVE-REGION": "OK"})
 	c := regionChange{region: region, change: change{name: "asia", detach: true, options: redis.Options{Addr: addr}, out: io.Discard, progress: io.Discard}}
 	if err := c.remove(t.Context()); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestRemovingAnUnknownRegionDoesNotAdviseDescribingIt(t *testing.T) {
+	node := status.Member{Name: "eu-1", Region: "eu", Addr: serveAdmin(t, map[string]any{
+		"STATUS": status.Node{Node: "eu-1", Ready: true}, "PROBE": status.Probe{}, "REGIONS": []directory.RegionStatus{{Name: "eu"}},
+		"LIST-REGION": directory.Refuse(`the topology.toml of eu-1 lists no region "mars": describe that`),
+	})}
+	addr := serveAdmin(t, map[string]any{"NODES": status.Roster{Regions: []string{"eu"}, Nodes: []status.Member{node}, Whole: true}})
+	c := regionChange{change: change{name: "mars", options: redis.Options{Addr: addr}, out: io.Discard, progress: io.Discard}}
+	if err := c.remove(t.Context()); err == nil || !strings.Contains(err.Error(), `knows no region "mars"`) {
 		t.Error(err)
 	}
 }

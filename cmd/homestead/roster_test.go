@@ -14,7 +14,7 @@ import (
 	"github.com/homestead-db/homestead/internal/node/status"
 )
 
-// serveAdmin returns the address of a process that has an answer for some verbs of HS.ADMIN.
+// serveAdmin returns the address of a process that has an answer, or an error, for some verbs of HS.ADMIN.
 func serveAdmin(t *testing.T, answers map[string]any) string {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
@@ -24,7 +24,10 @@ func serveAdmin(t *testing.T, answers map[string]any) string {
 	go func() {
 		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
 			for lines := bufio.NewScanner(conn); lines.Scan(); {
-				switch word := strings.ToUpper(lines.Text()); {
+				word := strings.ToUpper(lines.Text())
+				switch refusal, refuses := answers[word].(error); {
+				case refuses:
+					_, _ = fmt.Fprintf(conn, "-ERR %v\r\n", refusal)
 				case answers[word] != nil:
 					text, _ := json.Marshal(answers[word])
 					_, _ = fmt.Fprintf(conn, "$%d\r\n%s\r\n", len(text), text)
