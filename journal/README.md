@@ -169,6 +169,7 @@ This index is generated from the files' titles, by `go test ./test/manual -updat
 - [The redesigned node beside v0.6.0](measurements/redesign-beside-v0.6.0.md)
 - [The roofline of the write path](measurements/roofline.md)
 - [Many small nodes, or fewer large ones](measurements/scale.md)
+- [The release's fresh seeds](measurements/seeds-of-the-release.md)
 - [Fresh seeds find the losses without the fixes to folders](measurements/seeds-without-the-fixes-to-folders.md)
 - [Where the CPU and the p99 went](measurements/speed.md)
 - [The peak under faults, on one host](measurements/the-peak-under-faults.md)
@@ -185,6 +186,7 @@ This index is generated from the files' titles, by `go test ./test/manual -updat
 - [The scripts of the fixed losses, three times each](reviews/fault-scripts-of-the-fixed-losses.md)
 - [Tests that failed on a busy host](reviews/flaky-tests.md)
 - [A second checker that shares no code](reviews/independent-check.md)
+- [A second reading of the last changes to leads and to the pace](reviews/leads-and-the-pace.md)
 - [A second reading of the tests that were made less strict](reviews/loosened-tests.md)
 - [A test of quick handovers, recycled buffers and their neighbours](reviews/quick-handovers-and-recycled-buffers.md)
 - [Quiescence, backup journals and followers' applying, tried on real nodes](reviews/quiescence-journals-and-followers.md)
@@ -549,6 +551,7 @@ This index is generated from the files' titles, by `go test ./test/manual -updat
 
 ## Bugs: load
 
+- [A lead that fits nowhere is passed round](bugs/load/a-lead-that-fits-nowhere.md)
 - [A new leader handed the lead back to a member that was leaving](bugs/load/a-new-leader-hands-the-lead-to-a-leaver.md)
 - [A clean stop had other nodes refuse redis-py's transactions](bugs/load/clean-stop-refuses-transactions.md)
 - [Peers' connections stayed paced](bugs/load/connections-stayed-paced.md)
@@ -565,6 +568,7 @@ This index is generated from the files' titles, by `go test ./test/manual -updat
 - [Large writes were refused on fast links](bugs/load/large-writes-refused-on-fast-links.md)
 - [Some answers take over 1.8 s](bugs/load/late-answers.md)
 - [The lead bounced off a member that was leaving](bugs/load/lead-bounces-off-a-leaving-member.md)
+- [Leads came back all at once to the machine that they had filled](bugs/load/leads-came-back-at-once.md)
 - [Leads moved as a common shortage ended](bugs/load/leads-moved-as-a-shortage-ended.md)
 - [A long read was sometimes answered after several seconds](bugs/load/long-read-is-answered-late.md)
 - [A long read within its limit was refused every time](bugs/load/long-read-never-passes.md)
@@ -589,6 +593,7 @@ This index is generated from the files' titles, by `go test ./test/manual -updat
 
 ## Bugs: operations
 
+- [Two commands' answers misled an operator](bugs/operations/answers-that-misled-an-operator.md)
 - [Changing addresses split the cluster, and old hosts duelled with the new](bugs/operations/changing-addresses.md)
 - [Long scripts failed to compile on a crowded host](bugs/operations/compiling-on-a-crowded-host.md)
 - [A drain cut off the command that waited for it](bugs/operations/drain-cuts-its-own-command.md)
@@ -611,6 +616,7 @@ This index is generated from the files' titles, by `go test ./test/manual -updat
 - [Orders said OK when they did nothing](bugs/operations/orders-say-ok.md)
 - [One connection read 1, 2, 1 at a handover](bugs/operations/reads-out-of-order.md)
 - [A region was ready while moves to it were refused](bugs/operations/ready-without-its-lane.md)
+- [`verify record` did not start while its first node was down](bugs/operations/recorder-needs-its-first-node.md)
 - [Bad files that were reloaded, and advice that hid the safe way](bugs/operations/reloads-and-advice.md)
 - [Status called a node unreachable that had moved](bugs/operations/status-dials-a-former-address.md)
 - [Status and `/readyz` said what was not so](bugs/operations/status-says-what-is-not-so.md)
