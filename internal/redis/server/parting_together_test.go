@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/homestead-db/homestead/internal/base/topology"
+	"github.com/homestead-db/homestead/internal/core/call"
+	"github.com/homestead-db/homestead/internal/lab/knownbug"
 	"github.com/homestead-db/homestead/internal/lab/slow"
 	"github.com/homestead-db/homestead/internal/redis/closing"
 	"github.com/homestead-db/homestead/internal/sys/poll"
@@ -63,6 +65,34 @@ func TestAHeldWriteOfRedisPyIsClosedUnanswered(t *testing.T) {
 	if p.expectEnd(); r.backend.lastRequest().Kind.Changes() {
 		t.Error("the write has run")
 	}
+}
+
+// The write seems to have been held for a whole round.
+func TestAHeldWriteOfRedisPyIsAnsweredInTime(t *testing.T) {
+	r := startRoutedRig(t, nil)
+	p := r.dialNamed("redis-py")
+	r.awaitIdle()
+	r.connections()[0].pollHolding(poll.Now(), poll.Now())
+	r.ending.Begin(poll.Now())
+	r.backend.hold()
+	p.send("INCR b")
+	r.awaitConn("the write is released", func(c *conn) bool {
+		if c.work != nil && c.held() {
+			c.input.Arrived, c.input.NewestAt = c.now-closing.RoundTime, c.now-closing.RoundTime
+			c.parting.EndWait(false)
+			c.task.Wake()
+		}
+		return !c.held()
+	})
+	calls := r.backend.take(t, 1)
+	longest := closing.RoundTime + call.Timeout - calls[0].Waited
+	r.backend.answer(calls)
+	must(t, p.Close())
+	knownbug.Expect(t, "a-stop-delays-a-parted-transaction", func(t testing.TB) {
+		if longest > 1800*time.Millisecond {
+			t.Errorf("its answer may take %v", longest)
+		}
+	})
 }
 
 func TestAStopEndsTheWaitOfRedisPy(t *testing.T) {
