@@ -87,7 +87,7 @@ type Conn struct {
 	skipped      redirect.Skipped
 	epochs       redirect.Epochs
 
-	tryAt, refreshAt time.Duration
+	tryAt time.Duration
 	// followedBytes of its input reach into a name that mayFollow has found.
 	followedBytes uint64
 	// overlaps says that it has sent a request while an earlier one for that slot was under way.

@@ -2,7 +2,6 @@ package route
 
 import (
 	"bytes"
-	"os"
 	"slices"
 	"time"
 
@@ -56,13 +55,6 @@ func (c *Conn) redirect(slot topology.Slot) error {
 
 func (c *Conn) redirectTo(slot topology.Slot, to topology.Endpoint) error {
 	reply := c.moved(slot, to.Addr)
-	if now := c.host.Now(); c.has(library.RoutesKnownCommands) && now >= c.refreshAt {
-		// ioredis then fetches a map without gaining a master.
-		reply, c.refreshAt, c.tryAt = "CLUSTERDOWN this slot map is out of date", now+redirect.Memory, now+c.node.Limits.FetchTime
-		if os.Getenv("HOMESTEAD_KEEP_PLACE") == "" {
-			return reply
-		}
-	}
 	excess := len(c.moves) + 1 - MaxMoves
 	c.moves = slices.DeleteFunc(c.moves, func(old move) (dropped bool) {
 		if dropped = old.slot == slot || excess > 0 && (old.id == 0 || c.host.Now()-old.at >= redirect.Memory); dropped {
@@ -129,9 +121,6 @@ func (c *Conn) redirectIfAlone(slot topology.Slot, name []byte, words [][]byte, 
 		return nil
 	}
 	err := c.redirectTo(slot, to)
-	if m, recent := c.moveOf(slot); !recent || m.reply != err {
-		return err
-	}
 	entry := c.node.redirects.Add(slot, words, c.host.Now())
 	c.moves[len(c.moves)-1].id = entry.ID
 	c.host.Notify(to.Node, entry, c.node.Limits.PassingTime) // if that fails, only a client that is new there is recognized
