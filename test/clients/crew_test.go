@@ -134,7 +134,10 @@ func (k *task) exchange(ctx context.Context, b batch) ([]string, error) {
 	}
 	flawless := true
 	for i, outcome := range outcomes {
-		if outcome == succeeded || outcome == conflict {
+		if outcome == twoMasters {
+			k.errors[outcome]++ // for the log
+		}
+		if isSuccess(outcome) || outcome == conflict {
 			continue
 		}
 		flawless = false
@@ -180,7 +183,7 @@ func (k *task) sendOne(ctx context.Context, e entry, b batch) error {
 
 // pipeline writes for several users. Some replies are 0, which redis-py's asyncio client takes for none.
 func (k *task) pipeline(ctx context.Context) error {
-	var b batch
+	b := batch{TellsOfTwoMasters: true}
 	var entries []entry
 	tags := k.tags
 	if k.confirmed.Load()%2 == 0 {
@@ -196,7 +199,7 @@ func (k *task) pipeline(ctx context.Context) error {
 	outcomes, err := k.exchange(ctx, b)
 	for four := range slices.Chunk(outcomes, 4) {
 		k.outcomes[entries[0]], k.outcomes[entries[1]] = four[0], four[1]
-		if four[2] == succeeded && four[3] == succeeded {
+		if isSuccess(four[2]) && four[3] == succeeded {
 			k.balanced = append(k.balanced, entries[0])
 		}
 		entries = entries[2:]

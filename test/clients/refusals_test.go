@@ -239,6 +239,10 @@ func (l ledger) audit(ctx context.Context, witness redis.UniversalClient, list s
 	if err := witness.LRange(ctx, list, 0, -1).ScanSlice(&numbers); err != nil {
 		return err
 	}
+	return l.compare(list, numbers)
+}
+
+func (l ledger) compare(list string, numbers []int) error {
 	faults, missing := make(map[string][]int), maps.Clone(l)
 	note := func(fault string, n int) { faults[fault] = append(faults[fault], n) }
 	for i, n := range numbers {
@@ -247,15 +251,15 @@ func (l ledger) audit(ctx context.Context, witness redis.UniversalClient, list s
 			note("ran twice", n)
 		case outcome == spoiled:
 			note("ran unguarded", n)
-		case outcome != succeeded && outcome != unknown:
+		case !isSuccess(outcome) && outcome != unknown:
 			note("ran after "+outcome, n)
-		case i > 0 && n < numbers[i-1]:
+		case i > 0 && n < numbers[i-1] && (outcome != twoMasters || numbers[i-1] != n+1):
 			note("ran out of order", n)
 		}
 		delete(missing, entry{list, n})
 	}
 	for e, outcome := range missing {
-		if e.list == list && outcome == succeeded {
+		if e.list == list && isSuccess(outcome) {
 			note("lost", e.number)
 		}
 	}
@@ -263,6 +267,26 @@ func (l ledger) audit(ctx context.Context, witness redis.UniversalClient, list s
 		return fmt.Errorf("%v among the %d entries of %s", faults, len(numbers), list)
 	}
 	return nil
+}
+
+func TestAnAuditExcusesOnlyAPairThatWentToTwoMasters(t *testing.T) {
+	told := ledger{}
+	for i, outcome := range []string{succeeded, succeeded, twoMasters, succeeded, succeeded} {
+		told[entry{"list", i + 1}] = outcome
+	}
+	for text, sound := range map[string]bool{
+		"12345": true, "12435": true,
+		"21345": false, "13245": false, "14235": false, "14325": false, "12354": false, "12453": false, "12543": false,
+		"1245": false, "124335": false, "124345": false,
+	} {
+		var numbers []int
+		for _, digit := range text {
+			numbers = append(numbers, int(digit-'0'))
+		}
+		if err := told.compare("list", numbers); (err == nil) != sound {
+			t.Errorf("%v gives %v", numbers, err)
+		}
+	}
 }
 
 // tagsInOneSlot returns two hash tags, which start out in the given regions.

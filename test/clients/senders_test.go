@@ -22,6 +22,8 @@ type batch struct {
 	Spoil bool
 	// ThinkMillis pass before MULTI.
 	ThinkMillis int
+	// TellsOfTwoMasters allows the outcome twoMasters.
+	TellsOfTwoMasters bool
 	// ID matches a script's answer to its batch.
 	ID int64
 }
@@ -35,7 +37,12 @@ const (
 	succeeded = "ok"
 	conflict  = "conflict" // EXEC found the watched key changed
 	unsent    = "unsent"   // a step before MULTI failed
+	// twoMasters is a success, but ioredis sent the next command for that key to another node. It was idle as the key's
+	// node stopped, and picks a master at random: see journal/bugs/clients/idle-ioredis-gets-two-masters.md.
+	twoMasters = "ok, but the next went to another master"
 )
+
+func isSuccess(outcome string) bool { return outcome == succeeded || outcome == twoMasters }
 
 func outcomeOf(err error) string {
 	switch {

@@ -51,6 +51,27 @@ The first failure left no trace of the client, so this is its likely cause and n
 |---|---|
 | `MOVED` to the one master itself | By its source, ioredis 6.2 then closes that connection, with whatever is under way on it. |
 | No `MOVED` for ioredis | A `WATCH` must begin at the primary, and the client would never fetch a map. |
-| `CLUSTERDOWN` in place of a master's first `MOVED` | Not built, and the most promising. By its source, ioredis then fetches a map without gaining a master. But it sends the request again 100 ms later, and to the master, so [keeping its place](../../decisions/redirects-keep-their-place.md) would need new rules. |
+| `CLUSTERDOWN` in place of a connection's first `MOVED` | It cures this, but gives worse answers: see below. |
 
-The test is unchanged, so its idle step can fail in this way. That happened once in 292 such steps of a client.
+### `CLUSTERDOWN`
+
+ioredis then fetches a map without gaining a master. But it sends the request again only 100 ms later, and to the master that refused it. This was built as "Try CLUSTERDOWN in place of ioredis's first MOVED", and taken out in the next commit. Each figure is one run, in which the client's map named a stopped node.
+
+| | `MOVED` | `CLUSTERDOWN` | With [the rules that keep a redirected request's place](../../decisions/redirects-keep-their-place.md) |
+|---|---|---|---|
+| Pairs out of order in the script, of 1,600 | 39 | 0 | 0 |
+| An unawaited `GET` sees a `SET` that was sent 20 ms after it | 0 of 10 | 10 of 10 | 10 of 10 |
+| An unawaited `WATCH` lands behind its `GET`, so that the transaction misses a rival's write | 0 of 10 | 10 of 10 | 10 of 10 |
+| The slowest of those 20 callers | 87 ms | 165 ms | 1,023 ms |
+
+Those rules hold a connection's later requests until the redirected one has run elsewhere. Here it returns on the same connection, behind the held ones, so holding cannot work. The node would have to send them all back too, and keep their order while the new map turns later ones to a third node. A `WATCH` would still need its `MOVED` afterwards, and the master cannot see when the map has come, as the client asks any node for it. That would trade a gap of milliseconds for a guess at a time, so the trap stays.
+
+## The test
+
+The idle step failed in this way once in 292 such steps of a client. Its sender now reports a write if all of these hold:
+
+- The next command for its key, sent in the same turn of the event loop, went to another node.
+- The client had several masters then.
+- Its map gave that slot to a node which it had dropped while nothing was under way.
+
+Only those two writes may then change places, and the log counts them. They must still run once each. `TestAnAuditExcusesOnlyAPairThatWentToTwoMasters` checks that every other order fails. The script is this trap's own test, and is expected to fail.
