@@ -26,6 +26,7 @@ var padding = strings.Repeat("-", 4<<10)
 // One user floods a region's narrow links, so that many of that user's writes are refused
 // and few of another's. Each client appends rising numbers to a list of both users.
 func TestRefusalsRepeatAndReorderNothing(t *testing.T) {
+	t.Parallel()
 	report := reportLast(t)
 	cluster := devtest.Start(t, dev.Options{})
 	manifest := cluster.Manifest()
