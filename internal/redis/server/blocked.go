@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"math"
+	"time"
 
 	"github.com/homestead-db/homestead/internal/base/resp"
 	"github.com/homestead-db/homestead/internal/core/call"
@@ -42,8 +43,13 @@ func (c *conn) executeBlocking(name []byte, spec *command.Spec, args [][]byte) {
 	defer waiter.Leave()
 	defer func() { c.input.Excuse(c.now) }() // only now does its client expect a wait
 	defer context.AfterFunc(waiting, c.task.Wake)()
+	// These are when the latest attempt began, and the latest that found nothing, unless that was the first.
+	triedAt, emptyAt := c.now, time.Duration(math.MinInt64)
 	// A refusal, as during a change of leader, is no news to a client that would wait anyway.
 	inVain := func(result *call.Result) bool {
+		if foundNothing(result) {
+			emptyAt = triedAt
+		}
 		return foundNothing(result) || result.Outcome == call.Refused || result.Outcome == call.Unknown && spec.Flags&command.Write == 0
 	}
 	isOthers := func(condition [][]byte) bool {
@@ -55,6 +61,7 @@ func (c *conn) executeBlocking(name []byte, spec *command.Spec, args [][]byte) {
 			_, denied = c.authorize(args, c.right) // its user may have changed
 			return c.clientLeft() || denied != nil || waiting.Err() != nil || c.settles() || waiter.Called() || waiter.Refusal() != nil
 		})
+		triedAt = c.now
 		switch cause := c.expired(); {
 		case c.clientLeft():
 			c.stopReading() // the requests behind this one might pop something too
@@ -65,7 +72,7 @@ func (c *conn) executeBlocking(name []byte, spec *command.Spec, args [][]byte) {
 		case cause != nil:
 			c.refuse(refusal, cause)
 		case waiting.Err() != nil:
-			c.timeOut(name, spec, args, &wait)
+			c.timeOut(name, spec, args, &wait, max(emptyAt, c.waitEnd-wait.Timeout))
 		case waiter.Refusal() != nil:
 			c.refuse(refusal, waiter.Refusal())
 		case waiter.StandsBack(isOthers), c.attempt(name, spec, args, inVain):
@@ -76,15 +83,15 @@ func (c *conn) executeBlocking(name []byte, spec *command.Spec, args [][]byte) {
 }
 
 // timeOut ends a wait. Saying that nothing came is a read like any other, and is refused where that would be.
-func (c *conn) timeOut(name []byte, spec *command.Spec, args [][]byte, wait *command.Wait) {
+func (c *conn) timeOut(name []byte, spec *command.Spec, args [][]byte, wait *command.Wait, emptyAt time.Duration) {
 	came := c.isMet(name, wait.Condition, func(out []byte, result *call.Result) []byte {
 		if !wasRead(result) {
 			return appendResult(out, result)
 		}
 		return resp.AppendNullArray(out, c.resp3)
 	})
-	// If it is too late for a last pop, the first may still be fresh enough to stand for it.
-	stands := spec.Flags&command.Write != 0 && c.tooLateToPop() && c.now-c.waitEnd+wait.Timeout < c.server.limits.emptyTime
+	// If it is too late for a last pop, the one that found nothing at emptyAt may be fresh enough to stand for it.
+	stands := spec.Flags&command.Write != 0 && c.tooLateToPop() && c.now-emptyAt < c.server.limits.emptyTime
 	if came && (stands || c.attempt(name, spec, args, foundNothing)) {
 		c.work.out = resp.AppendNullArray(c.work.out, c.resp3)
 	}

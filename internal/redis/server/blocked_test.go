@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"slices"
 	"testing"
@@ -260,6 +261,42 @@ func TestALastPopHasAWholeDeadlineOrDoesNotStart(t *testing.T) {
 			if r.backend.longestWriteWait >= late {
 				t.Errorf("the pop has used %v of its time", r.backend.longestWriteWait)
 			}
+		})
+	}
+}
+
+// The worker that is called is the one that has waited longest, and so the next to time out.
+func TestAPopThatARivalForestalledStandsForTheLast(t *testing.T) {
+	t.Parallel()
+	const timeout = 5 * time.Second
+	for name, refused := range map[string]bool{"it found nothing": false, "it was refused": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := startRig(t, func(_ *Options, l *limits) { l.roomTimeout, l.emptyTime = time.Hour, 9*time.Minute })
+			p := r.block(fmt.Sprint("BLPOP a ", timeout.Seconds()))
+			worker, timedOut, rival := r.connections()[0], time.After(timeout), r.dial()
+			r.backend.hold()
+			read := r.backend.take(t, 1)
+			rival.play("RPUSH a first -> 1")
+			r.backend.hold()
+			r.backend.answer(read)
+			pop := r.backend.take(t, 1)[0]
+			rival.play(`LPOP a -> "first"`)
+			r.backend.locked(func() { r.backend.run(pop) })
+
+			<-timedOut
+			rival.play("RPUSH a second -> 1")
+			worker.mu.Lock()
+			worker.waitEnd -= 10 * time.Minute // too late for a last pop, and too long since the first
+			worker.mu.Unlock()
+			if refused {
+				endAs(pop, call.Refused, "no leader")
+				p.expect("-TRYAGAIN: the timeout has passed…")
+			} else {
+				pop.Done(pop)
+				p.expect("nil")
+			}
+			rival.play("LLEN a -> 1")
 		})
 	}
 }

@@ -12,6 +12,6 @@ One or two jobs in a hundred were still lost, for an older cause. A route that h
 
 **Turned down.** The router could keep back any write that has less time left than that hold. But a new local leader ends the hold at once, so it would fail writes that now outlive a slow election.
 
-**Cost.** If an element comes just before the timeout, and the node takes over 0.1 s to see that, the wait ends in `TRYAGAIN` and the element stays.
+**Cost.** If an element comes just before the timeout, and the node takes over 0.1 s to see that, the wait ends in `TRYAGAIN` and the element stays. It gives nil instead if any of its pops [has found nothing within 1.5 s](shuffled-queues.md).
 
 **Tests.** `TestALastPopHasAWholeDeadlineOrDoesNotStart`, `TestAnotherRegionIsNotTakenForSilentBeforeItCouldAnswer` and `clients/pop_at_its_timeout_loses_the_job.py`.

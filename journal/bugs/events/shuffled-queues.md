@@ -14,3 +14,13 @@
 Those are single runs, on two regions 60 ms apart. Valkey had needed 0.18 cores for the second. Here each wait that times out runs twice over all its keys, once at the home.
 
 **Tests.** `TestWaitersThatShuffleTheirKeysShareOneRead` and `clients/shuffled_queues_get_errors.py`.
+
+## A pop that a rival forestalled
+
+On busier cores the workers still got up to 15 errors in a run: `the timeout has passed, and there was no time for a last attempt`.
+
+**Cause.** Each node calls the worker that has waited longest, which is the next to time out. Only one of them gets the job. The others' pops take as long as a write, and may so end over 0.1 s after the timeout. If another job had come by then, it was [too late for a last pop](last-pop-is-short-of-time.md). Only a wait's first pop could stand for the last, and that was too old.
+
+**Fix.** The latest pop that found nothing can, within the same 1.5 s of its start. One that was refused cannot.
+
+**Test.** `TestAPopThatARivalForestalledStandsForTheLast`.
