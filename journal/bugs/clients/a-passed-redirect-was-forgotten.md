@@ -14,4 +14,4 @@ That entry still ended with the old node's process, which `clients/passed_redire
 
 A later write that equals the redirected one takes its place. No server can tell them apart: a client that sends `MOVED`'s request again, and one that has taken a new map and sends an equal one first, send the same bytes on the same connection. Refusing both would refuse every redirected request.
 
-**Tests.** `TestARedirectThatWasPassedOutlastsItsClientsPause`, `TestAPassedRedirectIsRefusedAfterItsNodeHasStopped` and `TestACopyEndsForGood`. `clients/idle_client_meets_moved_leads.py --equal` is expected to fail.
+**Tests.** `TestARedirectThatWasPassedOutlastsItsClientsPause`, `TestAPassedRedirectIsRefusedAfterItsNodeHasStopped` and `TestACopyEndsForGood`. `clients/idle_client_meets_moved_leads.py --equal --held` is expected to fail. Without `--held` it passes, as a run of unawaited writes is no longer redirected.

@@ -1,10 +1,11 @@
 """Leads move to a new node while ioredis clients are idle. Each then writes for many users, and awaits nothing. No write may be out of order or refused.
 With --warm, the clients have used the shards before. With --equal, a user's writes are all the same INCR. --control moves nothing.
+With --held, each client writes twice, and takes a new map in between, while the first reply is held up. That write may then be refused.
 --valkey does the same to Valkey Cluster, with CLUSTER FAILOVER. Needs ioredis in NODE_PATH."""
 from lib.valkey import *
 
 need_node("ioredis")
-for option in "warm", "equal":
+for option in "warm", "equal", "held":
     if f"--{option}" in sys.argv:
         os.environ[option.upper()] = "1"
 
