@@ -199,6 +199,8 @@ func (e *Replicator) pickSource(t *track, prev Position, now time.Duration) (*pe
 		return best, nil
 	case e.recovery != nil && best != nil && best != in.slowPeer && best.rtt < a.from.rtt:
 		return best, nil // a recovery may have far to go
+	case e.recovery != nil && best != nil && a.from == in.slowPeer && a.from.beacon.Lanes[t.id].Last.Before(a.last):
+		return best, nil // it has lost that log, and other lanes may wait for what is final in this one
 	case prev < a.last.Position || in.proposedBytes == 0:
 		return a.from, a
 	}

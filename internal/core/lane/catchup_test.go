@@ -262,3 +262,26 @@ func TestRecoveryGivesUpOnAnEntryThatItsSourceHasLost(t *testing.T) {
 		t.Fatalf("the cell did not recover: %v", c.log())
 	}
 }
+
+// The cell kept asking for a log that its source no longer had, though other lanes' entries waited for this one's final ones.
+// One of those lanes then had it freeze and thaw, which kept the recovery from starting again.
+func TestRecoveryFetchesFinalEntriesOnceItsSourceHasLostTheTail(t *testing.T) {
+	s := newShard(t)
+	owner, c := s.cells[0], s.cells[1]
+	owner.write("final")
+	s.run(200 * time.Millisecond)
+	s.lose = is[*Batch]
+	owner.write("tail")
+	c.wipe()
+	for c.replicator.recovery == nil || !c.replicator.recovery.adopting {
+		s.run(10 * time.Millisecond)
+	}
+
+	log := owner.log() // which goes back to an old disk
+	log.truncate(log.Final)
+	owner.reform()
+	s.lose = func(m letter) bool { return m.from == 0 && is[*RecoveryRequest](m) }
+	if s.run(adoptionTimeout / 2); !c.has("final") {
+		t.Fatalf("the cell has not fetched what is final: %v", c.log())
+	}
+}
