@@ -195,3 +195,28 @@ func changeSizes(t *testing.T, reclaims bool) {
 		t.Error("checkpoints compact, though there is no hurry")
 	}
 }
+
+// A restore writes each slot once, and used to leave it a list with room for all of its keys.
+func TestASlotThatIsNoLongerWrittenKeepsNoLongList(t *testing.T) {
+	for _, checkpoints := range []int{1, 2, 3} {
+		sh, keys := openShard(NewMemory(), testSlots), 0
+		load := func() {
+			for range 5000 {
+				check(sh.Apply(appendPut(nil, testSlots.First, History, fmt.Append(nil, keys), []byte("order"))))
+				keys++
+			}
+		}
+		load()
+		for left := checkpoints; left > 0; left-- {
+			frozen := sh.Freeze(nil)
+			if left > 1 {
+				load()
+			}
+			check(frozen.Write())
+		}
+		s := sh.slot(testSlots.First)
+		if room := cap(s.active.entries) + cap(s.saving.entries); room > 2*idleEntries || s.tail.Load() != nil {
+			t.Errorf("after %d checkpoints, the slot has room for %d entries, and points into a list: %v", checkpoints, room, s.tail.Load() != nil)
+		}
+	}
+}
