@@ -25,7 +25,10 @@ func (n *node) newTaskRunner(ctx context.Context) *task.Runner {
 	if err := os.RemoveAll(scratch); err != nil {
 		n.logger.Warn("cannot delete what an interrupted restore has left", "error", err)
 	}
-	kinds := map[string]task.Func{backup.CopyTask: backup.Copier(n.self.Name, streams{n}.Ask), restore.ShardTask: restore.ShardRestorer(scratch)}
+	kinds := map[string]task.Func{
+		backup.CopyTask:   backup.Copier(n.self.Name, streams{n}.Ask),
+		restore.ShardTask: restore.ShardRestorer(scratch, n.config.MemoryBytes),
+	}
 	return task.NewRunner(ctx, kinds, int(min(max(n.config.MemoryBytes/memoryForEachTask, 1), restore.TasksOnANode)))
 }
 

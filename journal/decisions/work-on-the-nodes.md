@@ -51,7 +51,28 @@ The first figure for a node is of 800 MB.
 | A whole restore | 7.6 s, 653 MiB | 51 s, or 39 MB/s, 1,639 MiB |
 | The command's memory | 108 MB | 121 MB |
 
-No time grows faster than the data. A node's memory does grow in a restore, as in the writes that filled it (495 and 1,533 MiB): 0.2 GB does not fill its caches. It stayed under twice `memory`. Whether it is flat beyond 2 GB was not run. **That restore misses 100 MB/s,** and so does one of 1 GB in memory, on sixteen cores of its own: 73 MB/s from the command's start to its end, with both readings. Its backup ran at 116 MB/s, and its rebuild at 178. In six shards the three nodes of a region backed up at 299 MB/s together, and each of the six was restored at 104. More than three nodes in a region were not timed.
+No time grows faster than the data. A node's memory does grow in a restore, as in the writes that filled it (495 and 1,533 MiB): see [below](#a-restores-memory). **That restore misses 100 MB/s,** and so does one of 1 GB in memory, on sixteen cores of its own: 73 MB/s from the command's start to its end, with both readings. Its backup ran at 116 MB/s, and its rebuild at 178. In six shards the three nodes of a region backed up at 299 MB/s together, and each of the six was restored at 104. More than three nodes in a region were not timed.
+
+The cause of the 73 MB/s has been worked out from the runs above, and not profiled. One shard has 20 MiB in flight, and a write takes about 200 ms through two round trips and the queues, so the writing cannot pass 100 MB/s, and reached 91. That makes 11 s of the 13.7. The first reading, at 600 MB/s, and the fence take the rest. The restore of 2 GB also had six copies on one busy disk.
+
+## A restore's memory
+
+These are restores with `--on-nodes` of one shard, in two regions of three nodes on three cores. The orders had 600 bytes, and compressed fourteen to one, so that six copies fitted on the disk. Each figure is one run's peak in MiB, for the leader, which also has the task, and for the largest of the other five.
+
+| `memory` | | 0.5 GB | 5 GB |
+|---|---|--:|--:|
+| 64 MiB | Before | 447; 225 | 570; 374 |
+| | After | 462; 241 | 495; 277 |
+| 256 MiB | Before | 680; 320 | 857 and 943; 581 and 641 |
+| | After | 684; 350 | 832; 563 |
+
+The first guess was that only the caches were filling. So we made those too small to matter, and memory still grew. Heap profiles showed [ten bytes for each key](../bugs/storage/a-restore-left-long-lists.md) that no budget counted. With that fixed, a follower's live heap is the same at both sizes, about 50 MB.
+
+**The aim of no growth is still missed.** What remains is the cache of blocks, the lists of orders and the gaps between records, which half a gigabyte does not fill. Each has a bound that follows from `memory`. Beyond 5 GB nothing was run.
+
+**A small node also passes twice its `memory`,** which is the manual's bound. With 256 MiB, the plain writes that filled the shard took its leader to 664 MiB before the fix, and followers reach 563 in a restore. At the end of one before the fix, a follower had 53 MiB of program, 191 of records, 193 of Go's heap, and 101 from the C library for a cache of 64. The C library still had five arenas, probably as threads that start before `init` keep their own. With 1 GiB, the peak of 1,639 MiB was within the bound.
+
+A user with huge collections [is left to the command](../bugs/backups/a-huge-collection-filled-a-node.md).
 
 ## What is left
 

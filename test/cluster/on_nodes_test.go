@@ -63,3 +63,42 @@ func TestNodesUseTheCommandsKeysToS3(t *testing.T) {
 	w.expectTool(true, fmt.Sprint("Restored ", len(keys), " keys"), "restore", "--on-nodes", "--from", url, "--addr", w.addrIn(usEast))
 	w.expectEverywhere(1, keys...)
 }
+
+// A node would hold the hash about six times over. Without the first reading, it finds that out after it has written other users.
+func TestACollectionThatIsTooLargeForANodeIsRestoredByTheCommand(t *testing.T) {
+	const fields, fieldBytes = 2000, 10_000
+	options := dev.Options{Shards: 2, MemoryBytes: 128 << 20, Workload: twoNearRegions()}
+	old, url, keys, hash := startWith(t, options), buckettest.Folder(t), newKeys(usWest), newKey(usEast)
+	old.incrementAll(usWest, keys...)
+	value := func(field int) string { return fmt.Sprintf("%0*d", fieldBytes, field) }
+	for first := 0; first < fields; first += 50 {
+		write := []any{"HSET", hash}
+		for field := first; field < first+50; field++ {
+			write = append(write, field, value(field))
+		}
+		old.eventually("a write", func() error { return old.do(usEast, write...).Err() })
+	}
+	old.expectTool(true, "has every write", "backup", "create", "--no-encrypt", "--to", url, "--addr", old.addrIn(usWest))
+	old.fault("kill", old.cluster.Regions...)
+
+	for _, skips := range []bool{false, true} {
+		w := open(t, devtest.Start(t, options).ManifestPath())
+		run := w.startTool(t.TempDir(), "restore", "--on-nodes", fmt.Sprint("--skip-verify=", skips), "--from", url, "--addr", w.addrIn(usWest)).expect(true)
+		if said := run.output.String() + run.said.String(); !strings.Contains(said, fmt.Sprint("Restored ", len(keys)+1, " keys")) ||
+			strings.Count(said, "passes through this command") != 1 {
+			t.Fatalf("it should have restored %d keys, and one shard by itself:\n%s", len(keys)+1, said)
+		}
+		w.expectEverywhere(1, keys...)
+		var got map[string]string
+		w.eventually("the hash", func() (err error) {
+			got, err = w.at(usEast).HGetAll(t.Context(), hash).Result()
+			return err
+		})
+		for field := range fields {
+			if got[fmt.Sprint(field)] != value(field) {
+				t.Fatalf("field %d differs, among %d", field, len(got))
+			}
+		}
+		w.fault("kill", w.cluster.Regions...)
+	}
+}

@@ -36,6 +36,8 @@ type Moment struct {
 	Scratch string
 	// InParts says that its readers can take a large partition by its Parts.
 	InParts bool
+	// MostHeldBytes, unless zero, bounds what such a partition has beside its keys, which stays in memory. More gives ErrTooLarge.
+	MostHeldBytes int
 	// Advanced, unless nil, is told of the stored bytes that have been read, from any goroutine.
 	Advanced func(bytes int64)
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"os"
 
@@ -17,6 +18,9 @@ import (
 
 // partBytes is a variable for tests to shrink.
 var partBytes = 8 << 20
+
+// ErrTooLarge says that a partition is beyond its moment's MostHeldBytes.
+var ErrTooLarge = errors.New("a user's large collections and ONCE ids would take too much memory")
 
 // A scratch holds runs in a temporary folder. It seals them under a key that is never stored, so a crash leaves nothing readable.
 type scratch struct {
@@ -50,14 +54,17 @@ type large struct {
 	sorter sorter
 	keys   merge
 	// rest has every write but those of keys. The members of spread values are taken from it, by their ids, once it is settled.
-	rest    []byte
-	members map[uint64][]byte
+	rest          []byte
+	members       map[uint64][]byte
+	mostRestBytes int // or zero
 }
 
 func (l *large) add(ctx context.Context, effects []byte) error {
 	for w, alone := range store.Apart(effects) {
 		if _, isKey := layout.UserKey(w.Space, w.Key); !isKey {
-			l.rest = append(l.rest, alone...)
+			if l.rest = append(l.rest, alone...); l.mostRestBytes > 0 && len(l.rest) > l.mostRestBytes {
+				return ErrTooLarge
+			}
 		} else if l.sorter.add(w.Key, alone); l.sorter.full() {
 			if err := l.spill(ctx, &l.sorter, &l.keys); err != nil {
 				return err

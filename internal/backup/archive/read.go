@@ -194,7 +194,7 @@ func (r *reading) take(ctx context.Context, i *item, logged bool) error {
 		r.partition, r.changed = &Partition{Name: i.name, Effects: i.effects}, false
 	}
 	if r.changed = r.changed || logged; r.InParts && r.partition != nil && len(r.partition.Effects) > partBytes {
-		r.large = &large{scratch: scratch{parent: r.Scratch}}
+		r.large = &large{scratch: scratch{parent: r.Scratch}, mostRestBytes: r.MostHeldBytes}
 		return r.large.add(ctx, r.partition.Effects)
 	}
 	return nil

@@ -32,6 +32,9 @@ const (
 	mostFailures = 4
 	// shunTime is how long a node is given no task after one has failed there, if others will do.
 	shunTime = 30 * time.Second
+	// A user's large collections take about six times their size in memory. A node takes on those of a heldShare
+	// of its own, or of leastHeldBytes. The command does any other shards itself, so many at a time.
+	heldShare, leastHeldBytes, shardsOnTheCommand = 16, 16 << 20, 4
 )
 
 type shardInput struct {
@@ -48,11 +51,13 @@ type shardProgress struct {
 	Result Result
 	// Abandoned is the job's, once the task has succeeded.
 	Abandoned bool
+	// TooLarge says that the task has failed with archive.ErrTooLarge.
+	TooLarge bool
 }
 
-// ShardRestorer returns that task, for a node that can sort in some folder.
-func ShardRestorer(scratch string) task.Func {
-	return func(ctx context.Context, t *task.Task) error {
+// ShardRestorer returns that task, for a node that can sort in some folder, and has some memory setting.
+func ShardRestorer(scratch string, memoryBytes int64) task.Func {
+	return func(ctx context.Context, t *task.Task) (err error) {
 		var in shardInput
 		if err := json.Unmarshal(t.Input, &in); err != nil {
 			return err
@@ -71,7 +76,8 @@ func ShardRestorer(scratch string) task.Func {
 			change(&progress)
 			t.Report(progress)
 		}
-		moment.Scratch, moment.InParts = scratch, true
+		defer func() { report(func(p *shardProgress) { p.TooLarge = errors.Is(err, archive.ErrTooLarge) }) }()
+		moment.Scratch, moment.InParts, moment.MostHeldBytes = scratch, true, int(max(memoryBytes/heldShare, leastHeldBytes))
 		moment.Advanced = func(bytes int64) { report(func(p *shardProgress) { p.ReadBytes += bytes }) }
 		if in.Filling == nil {
 			return moment.Each(ctx, in.Shard, func(*archive.Partition) error { return nil })
@@ -105,11 +111,14 @@ type workers struct {
 	mu       sync.Mutex
 	tasks    map[pull.Node]int
 	failedAt map[pull.Node]time.Time
+
+	tooLarge sync.Map      // the shards that a node has turned down
+	turns    chan struct{} // of those
 }
 
 func (j *job) useNodes() error {
 	client, err := task.NewClient(j.cluster, *j.OnNodes)
-	j.workers = &workers{Client: client, tasks: map[pull.Node]int{}, failedAt: map[pull.Node]time.Time{}}
+	j.workers = &workers{Client: client, tasks: map[pull.Node]int{}, failedAt: map[pull.Node]time.Time{}, turns: make(chan struct{}, shardsOnTheCommand)}
 	j.Parallel = TasksOnANode * len(j.cluster.Nearest())
 	return err
 }
@@ -138,6 +147,25 @@ func (w *workers) take(nodes []pull.Node, leader pull.Node) (_ pull.Node, releas
 	}
 }
 
+// onNodesOr does as onNodes if nodes are in use and have room for the shard. Otherwise the command goes on with it, by calling here.
+func (j *job) onNodesOr(ctx context.Context, shard topology.Shard, reading string, f *filling, reached func(done int) error, here func() error) error {
+	if j.workers == nil {
+		return here()
+	}
+	if _, known := j.workers.tooLarge.Load(shard); !known {
+		if err := j.onNodes(ctx, shard, reading, f, reached); !errors.Is(err, archive.ErrTooLarge) {
+			return err
+		}
+		j.workers.tooLarge.Store(shard, true)
+		j.count(func(*Result) {
+			_, _ = fmt.Fprintf(j.Log, "Shard %d passes through this command, as on a node %v\n", shard, archive.ErrTooLarge)
+		})
+	}
+	j.workers.turns <- struct{}{}
+	defer func() { <-j.workers.turns }()
+	return here()
+}
+
 // onNodes reads a shard, and writes it too unless f is nil. If a node fails, another goes on from the last that it has reported.
 func (j *job) onNodes(ctx context.Context, shard topology.Shard, reading string, f *filling, reached func(done int) error) error {
 	call := task.Call[shardProgress]{Kind: ShardTask, Input: shardInput{j.moment.Excerpt(shard, reading), f, j.nowMillis}}
@@ -160,13 +188,15 @@ func (j *job) onNodes(ctx context.Context, shard topology.Shard, reading string,
 		}
 		node, release := j.workers.take(j.cluster.Nearest(), j.cluster.PlannedLeader(j.moment.Topology().SlotsOf(shard).First))
 		err := call.Run(ctx, j.workers.Client, node)
-		release(err != nil)
+		release(err != nil && !last.TooLarge)
 		j.count(func(r *Result) { r.add(&last.Result) })
 		if f != nil && (err != nil || last.Abandoned) {
 			f.Resumes = true
 			j.noteAbandoned()
 		}
-		if err == nil || failures == mostFailures || ctx.Err() != nil || errors.Is(err, errRevoked) || redis.HasErrorPrefix(err, restores.LoadLiftedCode) {
+		if last.TooLarge && !errors.Is(err, errRevoked) {
+			return archive.ErrTooLarge
+		} else if err == nil || failures == mostFailures || ctx.Err() != nil || errors.Is(err, errRevoked) || redis.HasErrorPrefix(err, restores.LoadLiftedCode) {
 			return err
 		}
 		j.count(func(*Result) {

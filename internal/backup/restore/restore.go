@@ -261,12 +261,11 @@ func (j *job) inParallel(ctx context.Context, shards []topology.Shard, work func
 // verify reads what is to be restored, so that a damaged backup changes nothing.
 func (j *job) verify(ctx context.Context, shards []topology.Shard, visit func(*archive.Partition)) error {
 	err := j.pass(ctx, "verifying", shards, func(ctx context.Context, shard topology.Shard) error {
-		if j.workers != nil {
-			return j.onNodes(ctx, shard, j.moment.Reading(shard), nil, nil)
-		}
-		return j.moment.Each(ctx, shard, func(p *archive.Partition) error {
-			visit(p)
-			return nil
+		return j.onNodesOr(ctx, shard, j.moment.Reading(shard), nil, nil, func() error {
+			return j.moment.Each(ctx, shard, func(p *archive.Partition) error {
+				visit(p)
+				return nil
+			})
 		})
 	})
 	if err != nil {

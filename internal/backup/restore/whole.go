@@ -355,13 +355,13 @@ func (j *job) fill(ctx context.Context, shard topology.Shard, nonce uint64) erro
 		return err
 	}
 	f, reached := filling{nonce, done, resumes}, func(done int) error { return j.note(ctx, fieldOf(shard), fmt.Sprint(done, " ", reading)) }
-	var moment *archive.Moment
-	if j.workers != nil {
-		err = j.onNodes(ctx, shard, reading, &f, reached)
-	} else if moment, err = j.moment.Fixed(ctx, shard, reading); err == nil {
-		_, err = j.writeShard(ctx, moment, shard, f, reached)
-	}
-	if err != nil {
+	if err := j.onNodesOr(ctx, shard, reading, &f, reached, func() error {
+		moment, err := j.moment.Fixed(ctx, shard, reading)
+		if err == nil {
+			_, err = j.writeShard(ctx, moment, shard, f, reached)
+		}
+		return err
+	}); err != nil {
 		return err
 	}
 	return j.note(ctx, fieldOf(shard), shardDone)
