@@ -12,6 +12,6 @@
 
 A leader's disk came to take 775 ms, just as a new member began to copy the shard from it. The lead left after 2.1 s, and the copy ended after 4.8. The check sent no request until every replica was ready, and counted all that time against the users.
 
-It now begins once the voters are ready, and goes on sending until the new member is too. A request that fails meanwhile starts the count again. So it no longer asks that a copy ends within 5 s, but within 30, and it does ask that users are served during it. In that seed all 864 requests succeed.
+It now begins once the voters are ready, and goes on sending until the new member is too. A request that fails meanwhile starts the count again, and so does a cell that loses its leader or has a voter waiting. So it no longer asks that a copy ends within 5 s, but within 30, and it does ask that users are served during it. In that seed all 864 requests succeed.
 
 A seed in which no new member waits runs as before. 900 fresh seeds of lasting faults pass. With the rule removed by which an ill leader gives way, the old check and the new fail the same 9 of 150.
