@@ -282,7 +282,7 @@ var table = []struct {
 		{"echo", 2, Connection, noKeys, echo, "message", "Answers the message."},
 		{"select", 2, Connection, noKeys, nil, "0", "Accepts database 0, the only one."},
 		{"client", -2, Connection, noKeys, nil, "subcommand [arg ...]", "Names and describes connections."},
-		{"readonly", 1, Connection, noKeys, nil, "", "Accepted, for cluster clients. Reads are served by the local region already, [while its copy will do](limits.md#data)."},
+		{"readonly", 1, Connection, noKeys, nil, "", "Accepted, for cluster clients. Reads are served by the local region already, [while its copy will do](promises.md#4-reads-are-at-most-2-seconds-stale)."},
 		{"readwrite", 1, Connection, noKeys, nil, "", "Undoes READONLY."},
 		{"reset", 1, Connection, noKeys, nil, "", "Returns the connection to its first state."},
 		{"quit", -1, Connection, noKeys, nil, "", "Closes the connection."},
