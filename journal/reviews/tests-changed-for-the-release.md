@@ -12,9 +12,19 @@ A model read each test, script and checker that was changed, replaced or deleted
 | 252dd1bf | A line of `failing.txt` stands for one variant | Stricter. Each line there and in `quick.txt` names a case that runs. |
 | 57bf96be | `feed_gives_up_on_silent_logs.py` is deleted | Covered, though no longer on real processes. With the wait for silent replicas taken out, `TestAFeedWaitsForSilentReplicasThatMayHaveItsChanges` fails, with 598 of 3,000 changes. |
 | de1ce6a5 | The 5 s that one node's fault may last no longer count a new member's copy | **Weaker in one case, which is mended.** See below. |
+| 29b84035 | The scripts' client takes a reply that is cut short for a broken connection | As strict. It read such a reply as another. |
+| 469c264a | The planned steps excuse a pair of writes that ioredis sent to two masters | **It asks less, by one documented trap.** See below. |
+| 2ae6cf6b | `TestRefusalsRepeatAndReorderNothing` runs beside other tests | Its load and checks are the same. |
+| 2be482ba | The expected failure of `idle_client_meets_moved_leads.py` is now `--equal --held` | Stricter, as `--equal` and `--held` alone must now pass. |
 
 ## An outage amid a copy
 
-The new check began its count again only at a failed request. But it sends none while a cell has no leader, or has a voter that waits. So such a spell was not counted if it began during the copy, where the old check had counted it. Now it is. The seed that led to the change still passes, as do 427 others of lasting faults.
+The new check began its count again only at a failed request. But it sends none while a cell has no leader, or has a voter that waits. So such a spell was not counted if it began during the copy, where the old check had counted it. Now it is. The two seeds that led to the change still pass, as do 427 others of lasting faults.
 
 A copy used to be given extra time for large values, beyond its 30 s. In this check it gets less of that, which is stricter.
+
+## Two masters
+
+The old test failed for [a trap of ioredis](../bugs/clients/idle-ioredis-gets-two-masters.md) that Valkey Cluster shares, and so asked for more than the manual promises. Now two neighbouring writes may change places if the client sent them to different nodes, while it had two masters and had dropped their slot's node when idle. Loss, repeats and any other order still fail.
+
+The excuse has no limit on its count. So it would also hide a slot map that always showed ioredis several masters. `TestIoredisHasOneMasterAndRoutesByTheLeaders` and `TestAClusterClientsScanGivesEachKeyOnceOrIsRefused` guard against that.
