@@ -201,6 +201,7 @@ This index is generated from the files' titles, by `go test ./test/manual -updat
 - [A newcomer's walk through the shorter manual](reviews/shorter-manual.md)
 - [Splits, expiring fields, pub/sub and the audit trail, on real nodes](reviews/splits-fields-and-pubsub.md)
 - [Trying the two-tier store](reviews/store-review.md)
+- [A second reading of the tests that changed for the release](reviews/tests-changed-for-the-release.md)
 - [A second reading of two fixes around handovers, and a test of their neighbours](reviews/two-fixes-around-handovers.md)
 - [Three fault scripts had stopped reaching their faults](reviews/void-fault-scripts.md)
 - [Watches, shared waits, splits and restores, tried on real nodes](reviews/watches-splits-and-restores.md)
@@ -209,6 +210,7 @@ This index is generated from the files' titles, by `go test ./test/manual -updat
 ## Bugs: backups
 
 - [`SCAN` and status took no notice of a fenced user](bugs/backups/a-fence-is-unseen.md)
+- [A huge collection filled the node that restored it](bugs/backups/a-huge-collection-filled-a-node.md)
 - [Another cluster's erasure hid a user from this one's backups](bugs/backups/another-clusters-erasure-hides-a-user.md)
 - [A backup copied a value that one replica had lost](bugs/backups/backup-copies-a-lost-value.md)
 - [`backup create` ended amid writes without a date](bugs/backups/backup-ended-amid-undated-writes.md)
@@ -486,6 +488,7 @@ This index is generated from the files' titles, by `go test ./test/manual -updat
 - [One slow link stopped all of a shard's feeds](bugs/events/slow-link-stops-all-feeds.md)
 - [A new feed with a snapshot gave a gap at every start](bugs/events/snapshot-feed-gives-endless-gaps.md)
 - [A snapshot missed a slow write](bugs/events/snapshot-misses-a-slow-write.md)
+- [After a split, a pattern's subscriber got one channel's messages out of order](bugs/events/split-reorders-a-patterns-messages.md)
 - [A split transaction sent money without its debit](bugs/events/split-transaction-sends-without-its-debit.md)
 - [Stalled subscribers got healthy ones closed](bugs/events/stalled-subscribers-close-the-others.md)
 - [A feed that was gone gave nil](bugs/events/vanished-feed-gives-nil.md)
@@ -692,6 +695,7 @@ This index is generated from the files' titles, by `go test ./test/manual -updat
 - [A pool read backward, and `WATCH` let a deposit be overwritten](bugs/replication/pool-reads-backward.md)
 - [A read passed its connection's write, as that was handed back](bugs/replication/read-passes-a-returned-write.md)
 - [A rebuild could drop a promise that was made in doubt](bugs/replication/rebuild-drops-a-promise.md)
+- [A recovery froze and thawed for ever](bugs/replication/recovery-froze-and-thawed-for-ever.md)
 - [Replaced nodes took a feed's backlog with them](bugs/replication/replaced-nodes-take-a-backlog.md)
 - [A retired replica read entries that were not on its disk yet](bugs/replication/retired-replica-reads-unsynced-entries.md)
 - [A slow leader's handover took two more of its turns](bugs/replication/slow-leaders-handover-is-slow-too.md)
@@ -739,6 +743,7 @@ This index is generated from the files' titles, by `go test ./test/manual -updat
 ## Bugs: storage
 
 - [One flipped bit kept a node down](bugs/storage/a-bit-in-a-footer-or-options.md)
+- [A restore left ten bytes of heap for each key](bugs/storage/a-restore-left-long-lists.md)
 - [A node deleted sound data before it had a copy](bugs/storage/a-start-deletes-sound-data.md)
 - [A node panicked at its start, beside a lost checkpoint](bugs/storage/blank-log-without-a-checkpoint.md)
 - [A copy's chunks had no room reserved](bugs/storage/copied-chunks-had-no-reserve.md)

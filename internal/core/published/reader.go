@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/homestead-db/homestead/internal/base/partition"
 	"github.com/homestead-db/homestead/internal/base/topology"
 	"github.com/homestead-db/homestead/internal/base/wire"
 	"github.com/homestead-db/homestead/internal/core/call"
@@ -93,7 +94,10 @@ func (r *Reader) Take(result *call.Result, shards topology.ShardMap, now time.Du
 		if err := wire.Decode(e.Body, &m); err != nil {
 			return err
 		}
-		deliver(&m)
+		// A replica that lags has yet to apply entries from before a split. The new shard's reader is ahead of those.
+		if r.slots.Has(partition.Slot(partition.Of(m.Channel))) {
+			deliver(&m)
+		}
 	}
 	return nil
 }
