@@ -192,3 +192,7 @@ One run of 1a3eee8e, which cost 174 core-hours. **Only the burst refused too muc
 The dead region was writable after 2.3 s, and 6.2 s after it restarted. Its nodes had caught up after 46 s. Leads changed hands 1,062 times.
 
 The mean machine had three idle cores in the burst, and the refusals came in spells of 5 to 20 s on one or two machines. Some began as a host took half of a machine. Others began as [leads came back to a node all at once](../bugs/load/leads-came-back-at-once.md).
+
+## The whole load, with leads that return one at a time
+
+**The question.** Half of that run's refusals came just after a node had gained several leads. Does the burst stay under 0.1% now that they return singly? The model of rented machines cannot say, as a move costs nothing in it, and twelve machines refuse nothing either way. The cluster is the same.
