@@ -1,6 +1,6 @@
 # One request at a time
 
-Application servers mostly send a request and wait. The aims were twice Valkey's rate a core for `GET`s over 2,000 such connections, and at most 1.3 times the direct cost for every other way in. **The first is missed, as it is below the floor. The second is missed for requests that are passed on one at a time.** [The last section](#served-together) has the latest figures.
+Application servers mostly send a request and wait. The aims were twice Valkey's rate a core for `GET`s over 2,000 such connections, and at most 1.3 times the direct cost for every other way in. **The first is missed, as it is below the floor. The second is missed for requests that are passed on one at a time.** [Served together](#served-together) has the latest figures, and [the last section](#the-targets-and-their-floors) puts each target beside its floor.
 
 All others are from a 32-core AMD EPYC virtual machine with Linux 7.3, over loopback, while its load average was 45 to 115. Builds had no profile. The same build varied by a fifth, so only ratios within one table count.
 
@@ -184,3 +184,44 @@ The runs with TLS and no pipelines had p99s of 2 to 4 s, probably as their conne
 | `EVAL` | 2.9 | 33 | 29 | 35 | 34 |
 
 The worst gap is still a large value that is passed on. It crosses the kernel three times in place of once, which is 44% of it. Copies are 19%, and collecting its frames about 10%.
+
+## The targets and their floors
+
+| Target | Measured | Floor |
+|---|---|---|
+| The reference at 500,000 over 18,000 connections passes | **Missed:** one run of three, on 14.6 cores of nodes | A read and a send for each request, at 12 µs, take 6 cores. |
+| A `GET` has twice Valkey's rate a core | **Missed:** 1.01 to 1.14 times | An echo server has 1.5 times. |
+| Tokens and TLS cost at most 1.3 times the direct run | Met: 1.02 to 1.18 | 1 |
+| So do any node and gateways | Met in pipelines, at 1.25 and 1.30. **Missed** without them, at 1.4 to 1.5 or more. | About 1.2 if frames cost nothing, as the leader's part of a passed-on read is 3.2 µs, and a direct one takes 18.3 |
+| Twelve nodes on three cores answer 120,000 a second over 18,000 connections, with a median read under 50 ms | **Missed:** they do so up to 90,000 | About 250,000, if they did nothing but read and send |
+| An ioredis `MULTI` takes as many frames with 24 nodes as with 3 | Met: 15 and 15 | |
+| Its p99 ignores a slow node that holds none of its shard | Met: 78 ms, and 82 with no slow node | |
+
+The last three rows are from 1a3eee8e, on the AMD EPYC machine while other work ran on it. The last two are single runs.
+
+### Three cores
+
+Each run lasted 8 s, after a warm-up of 4 s. The generator had three other cores, and used up to 2.5. No answer was wrong. Three more runs are left out, as the nodes got only 2.5 to 2.7 of their cores. Those answered 70,000 to 97,000 a second.
+
+| Offered a second | Runs | Answered | Median read, ms | Refused |
+|---|--:|--:|--:|--:|
+| 120,000, in pipelines | 1 | All | 1 to 2 | None |
+| 60,000 | 1 | All | 5 | None |
+| 80,000 | 1 | All | 11 | None |
+| 90,000 | 1 | All | 31 | None |
+| 100,000 | 2 | Nearly all | 300 to 1,100 | Up to 0.2% |
+| 110,000 | 1 | 105,000 | 375 | 4.6% |
+| 120,000 | 5 | 104,000 to 119,700 | 300 to 2,200 | 0.1 to 13% |
+
+So they need a third more speed, or a fourth core. Three cores leave 25 µs for each request, and a profile at 120,000 shows that all of that is used:
+
+| | Share | µs |
+|---|--:|--:|
+| Sending replies to clients | 40% | 10 |
+| Reading their sockets | 10% | 2.5 |
+| The shards: writes on twelve replicas, and rounds | 17% | 4.3 |
+| Polling, parsing, lookups, peers, the disk and the runtime | 33% | 8.2 |
+
+A send costs so much because loopback runs the receiver's TCP in it. Half of the time is thus the kernel's for the clients' sockets, and the missing third would have to come from the other half.
+
+**A wrong guess** was that the nodes only lack the time to work off the warm-up's backlog. With a warm-up of 20 s, the median read still took 1.2 s.

@@ -75,3 +75,5 @@ The idle step failed in this way once in 292 such steps of a client. Its sender 
 - Its map gave that slot to a node which it had dropped while nothing was under way.
 
 Only those two writes may then change places, and the log counts them. They must still run once each. `TestAnAuditExcusesOnlyAPairThatWentToTwoMasters` checks that every other order fails. The script is this trap's own test, and is expected to fail.
+
+To check it, eight clients began their load as soon as the node was ready, through 15 restarts. The test reported 75 such commands, and passed. With the excuse taken out, a second run failed with 17 lists out of order. An unchanged run with `-every-step` passed, and reported none.

@@ -24,3 +24,11 @@ On busier cores the workers still got up to 15 errors in a run: `the timeout has
 **Fix.** The latest pop that found nothing can, within the same 1.5 s of its start. One that was refused cannot.
 
 **Test.** `TestAPopThatARivalForestalledStandsForTheLast`.
+
+| Workers' errors in each run, beside other work | Before | After |
+|---|---|---|
+| 20 queues, four cores | 0, 0, 0 | 0, 0, 0 |
+| 270 queues, four cores | 3, 1 | 0, 0, 0 |
+| 270 queues, two cores | 2, 128 and over 500 | 0, 97 and over 490 |
+
+A third run of the earlier build on four cores is left out, as its nodes stood still for seconds. **Two cores are too few for 270 queues.** The six nodes then want 1.8 cores, and most errors are refusals for overload.
