@@ -1,4 +1,4 @@
-// Package hugepage puts memory of Go's heap on huge pages, where the system gives them only on
+// Package hugepage puts memory of Go's heap, and the program's code, on huge pages, where the system gives them only on
 // request. One fault then does for 512, and far fewer lookups miss the TLB.
 package hugepage
 
