@@ -131,7 +131,9 @@ func addParallelFlag(cmd *cobra.Command, parallel *int, verb string) {
 	*parallel = backup.Parallel(config.MachineMemoryBytes())
 }
 
-// addOnNodesFlag adds --on-nodes, which leaves some other flags nothing to say.
+// addOnNodesFlag adds --on-nodes, which leaves some other flags nothing to say. It spreads the data's traffic over
+// a region's nodes, and is off because they must be sent the keys. Turn it on when the command's own machine
+// is the limit. journal/decisions/work-on-the-nodes.md has the figures.
 func addOnNodesFlag(cmd *cobra.Command, excluded ...string) *bool {
 	onNodes := cmd.Flags().Bool("on-nodes", false, "have the nodes in the region of --addr move the data; they are sent the backup's key and the bucket's")
 	for _, other := range excluded {

@@ -1,6 +1,6 @@
 # Huge pages, and a profile-guided build
 
-Two gains that need no change to any algorithm.
+Three gains that need no change to any algorithm.
 
 ## Huge pages
 
@@ -34,6 +34,24 @@ The reference at 400,000 operations a second, with 300,000 users, for 12 s on on
 
 That is 7% by the medians, and the first pair went the other way. An earlier trial had shown 12%. The whole runs, which include loading and so most first touches, took 8% less CPU, with no overlap.
 
+## The program's code
+
+**Decision.** As it starts, a node asks the kernel to move its code to huge pages (`MADV_COLLAPSE`). That saves about 1% of the CPU of a program that has been installed, and nothing where it runs as the linker left it, as in all of the manual's runs.
+
+I found this through a control. In [a comparison of builds](../measurements/the-shops-account.md#small-changes), two of the same source differed by 2.7%, and the slower had been copied with `cp`. The linker's file is cached in huge pages, which the kernel maps as such, so [an earlier trial](../measurements/flat-profile.md#what-failed) had found nothing to gain. A copy had none, and nor had a file that was dropped from the cache and mapped again.
+
+These are percent of the CPU of a copy without the change. Each column is three runs, by that page's method.
+
+| | First | Second | Third | Fourth |
+|---|--:|--:|--:|--:|
+| **The code is collapsed** | 98.3 | 100.8 | 98.9 | 97.9 |
+| Its constants too | 97.8 | | 98.6 | 98.8 |
+| The linker's own file, without the change | | 99.6 | | |
+
+It was the cheaper in nine runs of twelve. So the gain is little more than the noise, and the 2.7% was partly chance. The constants add nothing, and would keep 26 MiB more resident.
+
+It takes 10 to 23 ms once, beside the start, and keeps all 24 MiB of the code in memory, which a machine's processes share. It does nothing where huge pages are set to `never`, before Linux 6.1, or on a file system that has none for programs, as tmpfs here had not. It has run only on ext4 under Linux 7.3.
+
 ## A profile-guided build
 
 `go build` uses `cmd/homestead/default.pgo` by itself, so there is no step to forget. The profile merges two from `bench --profile`, of the reference and of `history-json.json`, so that neither path is tuned at the other's cost. Its file names are left out, as the compiler goes by functions. Tests build with `-pgo=off`, since a profile has the standard library compiled again.
@@ -49,4 +67,4 @@ That is 1 to 3%, at the edge of the noise, where an earlier trial had shown 6%. 
 
     go tool pprof -proto reference/cpu.pprof history/cpu.pprof > cmd/homestead/default.pgo
 
-Take those from a build with `-trimpath`. Today's profile merges four: `shop.json` at 400,000, the reference at 1,000,000, the reference over unpipelined connections with TLS, and `history-json.json` at 300,000 with 64 MiB a node. Its gain has not been timed alone.
+Take those from a build with `-trimpath`. Today's profile merges four: `shop.json` at 400,000, the reference at 1,000,000, the reference over unpipelined connections with TLS, and `history-json.json` at 300,000 with 64 MiB a node. In the shop it [saves 2.2%](../measurements/the-shops-account.md#small-changes), and 3.6% of the time outside the kernel.

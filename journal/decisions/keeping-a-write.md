@@ -33,6 +33,8 @@ Checkpoints and censuses look worse after the first changes partly because the p
 | **A leader caches only its own lanes' history.** | Half of the first use of memory. The cluster's peak fell from 15.8 to 13.5 GB in runs of 24 s. | A traveller's first read of a new order is from its file. |
 | **A leader remembers a key that has left history.** Its list can only say that the key may be there. | Lookups in tables fell from 2,400 a second to 280, at 85 µs each. | 48 bytes of history's cache for each |
 | **Checkpoints every 56 MB of log,** not 28 | Tables for one shard of the shop came to 28 MB in place of 47, and merges come half as often. In the nodes' CPU it did not show. By our arithmetic the pace had already stretched the burst's checkpoints to about 50 MB. | A restart replays twice as much, and more memory is dirty. |
+| A checkpoint loads the next slot's records ahead, and keeps its placements' memory (`8cf930e2`). Applying loads a new record's whole block ahead (`96578dbc`). | Not shown. [Without both](../measurements/the-shops-account.md#small-changes), checkpoints took 12% more and applying 1%, but checkpoints differ by as much between like builds. | |
+| A checkpoint keeps its turn while it rests for the disk (`2aa85117`). Those side by side had handed the processor over after every step. | Not timed by itself | Another checkpoint may wait 20 ms for that turn. |
 | A history file's entry is made in its write buffer | Checkpoints took 11.7 s against 12.1, which is near the noise. | |
 | **Background work sleeps less.** A spell is 4 ms, a rest for the disk counts as one, and a rest under 1 ms is carried over. | A quarter of the scheduler's time, and `Breathe` from 0.8 s to 0.3 | A goroutine may wait 4 ms for a processor that such work has. |
 | A scan of a slot that is known to have no members reads no table. The walk for vacant headers rests four times as long. | The walks' row above | Headers of empty partitions stay longer. |

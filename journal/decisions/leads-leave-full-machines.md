@@ -35,6 +35,8 @@ The price is that [a lead which fits nowhere is passed round](../bugs/load/a-lea
 
 No rule can do much more there. Late in the burst the mean machine had 1.5 idle cores, so whole regions were at the edge.
 
+Reading how full the machine is takes 0.4 ms, which was 3% of a flooded node's CPU. One reading now ends a spell and begins the next (`765b996a`), which halves their number. That was not timed again.
+
 ## A wrong guess
 
 I took the threads that queue beside idle cores for wake-ups that the kernel stacks on busy ones. Four threads that were woken together on six cores of one virtual machine started within 0.16 ms at p99, pinned or not. That was a light load, and another processor.

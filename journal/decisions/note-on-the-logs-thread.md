@@ -24,3 +24,5 @@ The emulated disk charges the note its own sync, and the thread sleeps a second 
 ## The gain
 
 An unsafe trial of the same idea, through an open file, took the shop at 60,000 from 5.0 cores to 4.6, and the mean commit from 4.0 ms to 2.6. This version ran once beside its parent, on a crowded host, at 400,000 with emulated disks. A sync with its note took 3.0 ms against 4.7, and 4% of writes were refused against 9%. It was not timed alone on a quiet host.
+
+Later, [nodes of one cluster](../measurements/the-shops-account.md#small-changes) ran with and without it, at 140,000. Those whose worker saved the note took 4.9% more CPU, mostly in sleeping and waking.

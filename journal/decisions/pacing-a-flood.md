@@ -106,7 +106,7 @@ So twice the writes are answered, and reads no longer get the quick seconds that
 
 | Trial | Result |
 |---|---|
-| "Cut a reading connection's standing queue": refuse old reads without a lookup, as CoDel would | No gain, and taken out. The generator keeps at most 16,384 requests in a pipeline, so no connection lags by the 900 ms that tell overload from a stall. From a lower lag, callers that wait for their answers would be refused too. |
+| "Cut a reading connection's standing queue" (`9c262a8c`): refuse old reads without a lookup, as CoDel would | No gain, and taken out. The generator keeps at most 16,384 requests in a pipeline, so no connection lags by the 900 ms that tell overload from a stall. From a lower lag, callers that wait for their answers would be refused too. |
 | Passes of up to 30 ms for clients, and seven parts in eight for readers | In five pairs of runs on a crowded host, the median read was lower in four. At the highest rate all reads were served, against two thirds, for half of the writes. On quiet cores it gave 553,000, 15,300 and 110. Not kept. |
 
 ## What is left

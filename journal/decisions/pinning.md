@@ -1,6 +1,6 @@
 # What the slowest writes wait for, and why reactors are not pinned
 
-**Decision.** Reactors are not pinned to cores. That was built (`bfaa1fffe`), lost, and was taken out. The log's thread asks for short slices, and a reactor renews its own with the runtime.
+**Decision.** Reactors are not pinned to cores. That was built (`bfaa1fff`), lost, and was taken out. The log's thread asks for short slices, and a reactor renews its own with the runtime.
 
 ## The problem
 

@@ -65,6 +65,7 @@ It costs up to 16 MiB of idle buffers, and about a tenth more for those in use. 
 | Ask a peer's format once a frame, and find frames by an integer | No change above the noise. |
 | Load a shard's structures ahead as it begins to run: 19 kB for a follower, and 34 for a leader | Loading took 0.9, so they are indeed cold at each wake-up. Their users gained about 0.4. |
 | Align a copy's destination, so that the runtime uses `REP MOVS` | No faster. A copy runs at 17 GB/s into the last cache and 4.5 into memory, and a node's at about 6. |
+| 64 MiB of idle buffers in place of 16, with a 64th of `memory` allowing 42 | A fifth less collecting, and [the same CPU in all](../measurements/the-shops-account.md#small-changes). It changed one constant, and was not committed. |
 | Another library's CRC for the log | The same 21 GB/s. The log's 0.6% is mostly waiting for memory. |
 
 ## Not built

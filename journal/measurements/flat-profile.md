@@ -82,7 +82,7 @@ Together, these gained less than their shares suggest. On three shared cores, `B
 |---|---|
 | A follower keeps its effects for some seconds, and applies them sorted by slot | Sorting 40,000 at a time took `BenchmarkSaving` from 550 to 450 ns with 50,000 users, and from 436 to 438 with a million. I had expected a third. That benchmark had applied each visit's writes in a row, and now interleaves them. Not built. |
 | Load blocks ahead as they are taken from the heap, rather than for each batch | Applying cost 4% more in a cluster. By the next turn they are cold again. |
-| Put the program's text on huge pages | A miss of the TLB costs 43 ns here. But the kernel had already mapped 42 of its 47 MB so, like nearly all of the heap and the tables. |
+| Put the program's text on huge pages | A miss of the TLB costs 43 ns here. But the kernel had already mapped 42 of its 47 MB so, like nearly all of the heap and the tables. That [holds only for the linker's own file](../decisions/build-and-pages.md#the-programs-code). |
 
 Giving an idle page of the tables back to the system does break up its huge page. Idle pages may now take whatever part of the eighth for gaps is unused. That has not been measured.
 

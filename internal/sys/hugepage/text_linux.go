@@ -12,7 +12,7 @@ import (
 
 // CollapseText moves the program's code to huge pages, if the kernel can. It has those by itself only while the file is
 // cached as the linker wrote it, and not once it has been copied or read from disk. Each wake-up runs so much code that small
-// pages cost a busy node 2 to 3%: see journal/decisions/build-and-pages.md. It may wait for the disk.
+// pages cost a busy node about 1%: see journal/decisions/build-and-pages.md. It may wait for the disk.
 func CollapseText() {
 	// Unlike other advice, this would override the operator's setting.
 	if setting, err := os.ReadFile("/sys/kernel/mm/transparent_hugepage/enabled"); err != nil || bytes.Contains(setting, []byte("[never]")) {

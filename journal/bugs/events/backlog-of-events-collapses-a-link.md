@@ -16,6 +16,6 @@ The first attempt only spaced the repeats out, and backed off after timeouts. Th
 
 **Other writes fail while the senders' log crosses.** Sampled every two seconds on real TCP, all 33 failures came in the first 12 s of 40, while the link from the visitors' region, us-east, was full. For the rest, deliveries and their entries failed none. With `--control`, which sends no delivery there, 18 failed in the first 8 s. So any burst of such writes in Europe would do it. Once the direct link stalls, eu-west's traffic is relayed through us-east, and us-west also fetches from there.
 
-Fetched batches have a connection of their own already, though I first guessed otherwise. Relayed ones share the visitors'. The commit "Try relaying bulky batches apart from a region's own calls" moved those of 64 KiB or more to the connection for large messages. In one run each on a crowded host, failures fell from 33 to 21, and from 18 to 6 with `--control`. That is no cure, and its cost behind a cut link was not measured, so it was taken out.
+Fetched batches have a connection of their own already, though I first guessed otherwise. Relayed ones share the visitors'. The commit "Try relaying bulky batches apart from a region's own calls" (`2f356e19`) moved those of 64 KiB or more to the connection for large messages. In one run each on a crowded host, failures fell from 33 to 21, and from 18 to 6 with `--control`. That is no cure, and its cost behind a cut link was not measured, so it was taken out.
 
 **Tests.** `TestABacklogOfSendsDrainsOverASlowLink` and `TestAFeedsBacklogDrainsOverASlowLink` in `internal/lab/sim`, those in `internal/core/forward/congestion_test.go`, and `events/send_backlog_collapses_a_link.py` and `events/feed_backlog_collapses_a_link.py`.
