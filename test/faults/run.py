@@ -6,6 +6,7 @@ HERE = pathlib.Path(__file__).resolve().parent
 ROOT = HERE.parent.parent
 ISOLATE = ["unshare", "-nm", "sh", "-c", 'ip link set lo up && mount -t tmpfs shm /dev/shm && exec "$@"', "-"]
 LIMIT_SECONDS = 900
+VOID = re.compile(r"\bvoid\b|FileNotFoundError|ModuleNotFoundError")  # the script never got to its bug
 RELEASES = {"v0.2.0": "84b0eaa", "v0.3.0": "30c2e6e", "v0.5.0": "093aae1", "v0.7.0": "0afbe02d", "v0.8.0": "affb8150"}
 
 
@@ -82,7 +83,7 @@ def main():
         runs = {pool.submit(run, case, env, free): case for case in chosen * options.times}
         for done in concurrent.futures.as_completed(runs):
             case, (passed, seconds, output) = runs[done], done.result()
-            verdict = "passed" if passed else "known" if case in failing else "failed"
+            verdict = "passed" if passed else "known" if case in failing and not VOID.search(output) else "failed"
             counts[verdict] += 1
             note = " (listed as failing)" if passed and case in failing else ""
             print(f"{verdict:6} {seconds:4.0f} s  {' '.join(case)}{note}", *([] if passed else output.splitlines()), sep="\n    ", flush=True)
