@@ -88,7 +88,7 @@ with real(shards=4, tls=True) as c:
         got = until_answered(lambda: c.conn("east-1").pipeline([("GET", k) for k in keys]), 20, "the real cluster refuses reads")
         refused = [n for n in c.names() if "was refused its name" in open(f"{c.dir}/{n}.log").read()]
     finally:
-        done.set(), manager.join(), spare.close(), shutil.rmtree(cache)
+        done.set(), manager.join(), spare.close(), shutil.rmtree(cache, ignore_errors=True)
     figure = (f"{taken} test writes were confirmed at the spare gateway; the real cluster reads { {v: got.count(v) for v in got} }; real nodes that were refused "
               f"their names: {refused}; real ports in the spare gateway's CLUSTER SLOTS: {[p for p in shown if p < 15200]}")
     need(got.count("800") == len(keys) and not refused and all(p >= 15200 for p in shown), figure)

@@ -94,7 +94,7 @@ with wired(regions=("us-west", "eu-west", "eu-north"), shards=2) as c:
     old = [s for s in seen if s[2] < 800]
     status = c.run("us-west-1", "status")[1]
     conflicts = c.logged("final entries conflict")
-    shutil.rmtree(cache)
+    shutil.rmtree(cache, ignore_errors=True)
     need(not old, f"{sum(s[0] == 'GET' for s in old)} reads were old, and {sum(s[0] == 'INCR' for s in old)} writes were confirmed on top of old balances, "
                   f"such as {old[:1]}, up to {old[-1:]}; {conflicts} conflicts were logged\n{status[:1500]}")
     print("nothing old was served\n" + status[:700])

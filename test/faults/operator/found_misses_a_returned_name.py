@@ -43,6 +43,6 @@ with real(shards=2) as c:
     time.sleep(4)
     figure = (f"found said {said!r}; status is {'healthy' if healthy else 'not healthy'}, and {absent} of {len(keys)} confirmed balances read as absent; "
               f"{down} then {'ran' if c.procs[down].poll() is None else 'refused to start'}")
-    shutil.rmtree(cache)
+    shutil.rmtree(cache, ignore_errors=True)
     need(not absent and "is founded" not in said, figure)
     print(figure)

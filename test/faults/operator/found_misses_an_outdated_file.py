@@ -37,6 +37,6 @@ with real(shards=2) as c:
     time.sleep(4)
     figure = (f"found said {said!r}; status is {'healthy' if healthy else 'not healthy'}, and {absent} of {len(keys)} confirmed balances read as absent; "
               f"west-6 then {'ran' if c.procs['west-6'].poll() is None else 'refused to start'}")
-    shutil.rmtree(cache)
+    shutil.rmtree(cache, ignore_errors=True)
     need(not absent and "is founded" not in said, figure)
     print(figure)

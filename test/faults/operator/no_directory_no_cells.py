@@ -22,6 +22,6 @@ with real(shards=2) as c:
     c.start(*c.names())
     healthy, status = c.healthy("west-4", 45), c.run("west-4", "status")[1]
     served = c.conn("west-4").pipeline([("GET", k) for k in keys]).count("800")
-    shutil.rmtree(cache)
+    shutil.rmtree(cache, ignore_errors=True)
     need(served == len(keys) or "directory" in status, f"{served} of {len(keys)} balances are served, and status says\n{status}")
     print(f"{served} of {len(keys)} balances are served")

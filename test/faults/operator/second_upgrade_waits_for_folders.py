@@ -26,6 +26,6 @@ with real("093aae1", shards=2) as c:
     c.start(*every)
     need(c.healthy("west-1", 30), c.run("west-1", "status")[1][:1500])
     served = c.conn("west-1").pipeline([("GET", k) for k in keys]).count("800")
-    shutil.rmtree(cache)
+    shutil.rmtree(cache, ignore_errors=True)
     need(served == len(keys), f"{served} of {len(keys)} were served")
     print("the upgrade lost nothing")
