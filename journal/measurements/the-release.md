@@ -1,0 +1,93 @@
+# The release's figures beside its targets
+
+Each series ran on a fresh 32-core AMD EPYC virtual machine that held the twelve nodes and the generator. Their speeds differ, so compare only within a series. Every run is listed, in order, and none gave a wrong answer. Unless a section says otherwise, a run is 60 s of `homestead bench --warmup 5s --await-saving=false --emulated-disks`. "Stolen" is the cores that the hypervisor took, on average. Times are p99s in ms.
+
+| Run | Target | Result | |
+|---|---|---|---|
+| `tools/compare` at 1,100,000 | Above Valkey a core, then twice | 1.00 times | **Missed** |
+| The reference at 3,300,000 | It passes | 5 to 19% of writes refused. At 2,200,000, writes take 80.2 to 118. | **Missed** |
+| `tripled.json` at 1,100,000 | It passes | Writes 86 to 93, and reads 13 to 20 | **Missed** |
+| `new-users.json` at 220,000 | Home writes within 80, and reads within 10 | 73 and 3, but 95 to 129 for us-west in the wave | **Missed** |
+| `trips.json` at 220,000 | The same | 72 to 73, and 5 to 6 | Met |
+| `noisy.json` at 200,000 | Writes 15 slower at most, and reads within 10 | 36 slower and 18, at best | **Missed** |
+| `shop-node-kill.json` at 240,000 | Nothing refused, and both limits, from 1 s after each event | The workload passes, but its worst seconds' writes take 87 to 120 | **Missed** by the second |
+| `shop-flood.json` at 472,000 | 95% of capacity served, with reads within 20 and writes within 120 | All served. One run of three is within both. | **Missed** |
+
+`orders.json` was [not run again](orders-beside-kvrocks.md).
+
+## Beside the baseline and Valkey
+
+These are of d0e57f59. [The manual](../../docs/reference/performance.md) has both commands. The baseline's series is on the real disk, and each commit has its own generator.
+
+| | Operations a core | Cores | Writes | Reads | Stolen | Passed |
+|---|---|---|---|---|---|---|
+| The reference without travel, at 400,000 | 75,300, 73,100, 74,500 | 5.3, 5.5, 5.4 | 71.5, 71.9, 71.2 | 4.0, 3.9, 3.6 | 0, 0, 0 | 3 |
+| The same on 9a6d22a | 31,500, 29,500, 29,100 | 12.7, 13.5, 13.7 | 889, 82.4, 86.1 | 783, 15.0, 11.9 | 8.3, 0.5, 0.8 | 0 |
+| `tools/compare` at 1,100,000 | 158,000, 156,000, 162,100 | 7.0, 7.0, 6.8 | 71.4, 72.4, 70.4 | 3.9, 4.3, 3.6 | 0, 0.23, 0.01 | 3 |
+| The same on Valkey 9.1.0 | 157,400, 158,900, 158,500 | 7.0, 6.9, 6.9 | 114, 113, 110 | 320, 444, 296 | 0.05, 0.01, 0.01 | 0 |
+
+A core does 2.5 times the baseline's work. The baseline's p99s are not all its own, since only its runs were robbed, and it has [passed at this rate](baseline.md) before.
+
+**We had believed that Homestead was 8% above Valkey.** That came from runs of 12 s at 3a74a240, on another machine: 185,000, 175,000 and 180,000 against 166,000, 171,000 and 162,000. Over 60 s they are level. Short runs miss most checkpoints, which is the likely cause, but the two lengths were not timed on one machine. Valkey's callers made 300,000 to 660,000 retries a run, and Homestead's none.
+
+## Higher rates and other workloads
+
+These are of 6beefc4b, with 300,000 users.
+
+| | Operations a core | Nodes' cores | Writes | Reads | Refused writes | The generator was late by | Stolen |
+|---|---|---|---|---|---|---|---|
+| The reference at 2,200,000 | 120,600, 135,500, 136,600 | 18.2, 16.2, 16.1 | 118, 80.2, 82.2 | 19.6, 6.5, 6.8 | None | 4.7, 1.8, 1.9 | 0.07, 0.02, 0.16 |
+| At 3,300,000 | 164,000, 168,100, 164,400 | 19.7, 19.5, 19.6 | | 1,048, 685, 1,016 | 18.7, 4.9, 18.2% | 147, 73, 143 | 0.11, 0.03, 0.15 |
+| `tripled.json` at 1,100,000 | 72,700, 72,400, 75,300 | 17.9, 18.0, 17.3 | 90.3, 92.6, 86.1 | 17.3, 19.5, 12.8 | None | 6.6, 7.8, 5.0 | 0.03, 0.04, 0.01 |
+| `new-users.json` at 220,000 | 38,100, 37,000, 39,500 | 5.8, 5.9, 5.6 | 73.2, 73.0, 72.7 at home | 2.9, 3.0, 2.8 | None | 1.1, 1.1, 1.1 | 0, 0, 0 |
+| `trips.json` at 220,000 | 32,000, 30,200, 32,400 | 6.9, 7.3, 6.8 | 72.4, 73.3, 72.5 at home | 5.0, 5.9, 4.8 | None | 2.6, 3.3, 2.3 | 0, 0.02, 0 |
+
+- At 3,300,000, 0.6, 0.03 and 0.5% of reads were refused too. The generator took 9.1 to 9.9 cores, and the nodes filled most of the 20 that it leaves them.
+- `tripled.json` had writes at 108, 107 and 112 in its worst 10 s. No read was too old, but the lag itself was not recorded.
+- `new-users.json` missed one limit in each run: us-west's home writes took 129, 102 and 95 during the wave. That was not traced. The nodes' slowest writes took 78 on average, so the callers' connections are the place to look.
+- 220,000 is the manual's rate for the last two. At 400,000, [short runs of both missed](the-shop-and-its-peers.md).
+
+The next table is of the second run of each. The profiles are of a fourth run, of 10 s, so that they did not disturb the others. The floors are [the shop's](the-shops-account.md#the-account), of 27 µs a write and 1.4 a read.
+
+| | 2,200,000 | 3,300,000 | `tripled.json` | `new-users.json` |
+|---|--:|--:|--:|--:|
+| **The slowest 1% of writes, mean ms** | 78.5 | 929 | 88.5 | 78.6 |
+| The home's beat | 6.0 | 829 | 11.3 | 12.7 |
+| The round trip | 59.5 | 53.7 | 59.0 | 58.5 |
+| The way out, beyond that | 1.9 | 9.7 | 3.3 | 1.6 |
+| The partner's beat and commit | 7.5 | 22.3 | 9.0 | 3.6 |
+| The way back, and applying | 3.5 | 14.2 | 5.9 | 2.2 |
+| **Cores in the profile** | 17.3 | 19.2 | 19.1 | 6.0 |
+| The floor | 8.2 | 12.3 | 9.5 | 0.8 |
+| Under clients' connections, % | 34 | 40 | 24 | 15 |
+| Under `Host.Advance`: rounds, lanes and frames, % | 36 | 29 | 31 | 51 |
+| **By package, %:** system calls | 22 | 13 | 20 | 34 |
+| `store`, `table` and `prefetch` | 22 | 23 | 24 | 12 |
+| Go's runtime | 11 | 17 | 11 | 11 |
+| `server` and `command` | 7 | 8 | 6 | 4 |
+| Snappy | 3 | 3 | 4 | 1 |
+
+No other package has over 2.1%. The three high rates all cost 1.6 to 2.1 times the floor, and miss as the host runs out of cores.
+
+## Under faults
+
+These have 100,000 users. `noisy.json` is of 6e60427c, and took turns with `shop.json`. The machine was badly robbed until the last pair.
+
+| At 200,000 | Writes | Reads | Handovers | Stolen |
+|---|---|---|---|---|
+| `noisy.json` | 143, 120, 110 | 31.3, 21.4, 18.3 | 6, 8, 8 | 7.7, 2.0, 0.4 |
+| `shop.json` | 1.3% refused, 78.5, 74.2 | 716, 6.3, 4.0 | None | 9.7, 1.4, 0.1 |
+
+In the last run the slowest writes spent 15 ms in the home's beat, 13 on the way out and 18 on the way back, against 2 to 3 each without stalls. So they wait for stalled leaders, [as before](the-peak-under-faults.md#stalls).
+
+The next are an earlier series, in which 1a3eee8e took turns with e57bfd3e.
+
+| | 1a3eee8e | e57bfd3e |
+|---|---|---|
+| `shop-node-kill.json` at 240,000: runs that passed | 3 | |
+| Writes in the worst second while the node was away | 87, 120, 113 | |
+| Writes in the worst second of its return | 104, 120, 103 | 250, 172, 199 |
+| Reads, likewise | 8.6, 7.9, 5.5 | |
+| `shop-flood.json` at 472,000: runs that passed | 1, and all served twice that rate | |
+| Admitted writes | 121, 115, 97 | 219, 125, 104 |
+| Admitted reads | 35.2, 29.8, 13.9 | 67, 38, 20 |
