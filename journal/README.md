@@ -175,6 +175,7 @@ This index is generated from the files' titles, by `go test ./test/manual -updat
 - [The peak under faults, on one host](measurements/the-peak-under-faults.md)
 - [The shop, the reference and Valkey after the second round of speed work](measurements/the-shop-and-its-peers.md)
 - [The shop beside v0.8.0](measurements/the-shop-beside-v0.8.0.md)
+- [The shop's account: v0.8.0, now and the floor](measurements/the-shops-account.md)
 - [Where the time goes at full size](measurements/where-the-time-goes.md)
 - [The whole load on separate machines](measurements/whole-load.md)
 - [The write tail after a bulk load](measurements/write-tail.md)
@@ -202,6 +203,7 @@ This index is generated from the files' titles, by `go test ./test/manual -updat
 - [Splits, expiring fields, pub/sub and the audit trail, on real nodes](reviews/splits-fields-and-pubsub.md)
 - [Trying the two-tier store](reviews/store-review.md)
 - [A second reading of the tests that changed for the release](reviews/tests-changed-for-the-release.md)
+- [The final check](reviews/the-final-check.md)
 - [A second reading of two fixes around handovers, and a test of their neighbours](reviews/two-fixes-around-handovers.md)
 - [Three fault scripts had stopped reaching their faults](reviews/void-fault-scripts.md)
 - [Watches, shared waits, splits and restores, tried on real nodes](reviews/watches-splits-and-restores.md)
@@ -743,6 +745,7 @@ This index is generated from the files' titles, by `go test ./test/manual -updat
 ## Bugs: storage
 
 - [One flipped bit kept a node down](bugs/storage/a-bit-in-a-footer-or-options.md)
+- [A quick copy left a small disk with no room for any other](bugs/storage/a-copy-outran-the-disks-level.md)
 - [A restore left ten bytes of heap for each key](bugs/storage/a-restore-left-long-lists.md)
 - [A node deleted sound data before it had a copy](bugs/storage/a-start-deletes-sound-data.md)
 - [A node panicked at its start, beside a lost checkpoint](bugs/storage/blank-log-without-a-checkpoint.md)

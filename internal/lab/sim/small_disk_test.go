@@ -26,10 +26,11 @@ func (w *world) keysOn(p *process, name string) (n int) {
 // The disk has room for 20 keys, and a reserve that holds as many again. It is given 80, which are later deleted.
 func TestADiskThatWasTooSmallCatchesUpOnceTheDataFits(t *testing.T) {
 	t.Parallel()
-	for _, leads := range []bool{false, true} {
+	// A sudden copy comes while all the keys are there, and is whole before the disk is next measured.
+	for _, c := range []struct{ leads, sudden bool }{{}, {leads: true}, {sudden: true}} {
 		playOn(t, referenceLayout(), 2, func(w *world) {
 			name, via, small := w.homed(usWest, "user"), w.gateway(usWest), w.leader(usEast)
-			if !leads {
+			if !c.leads {
 				small = others(w.nodesIn(usEast), small)[0]
 			}
 			large := others(w.nodesIn(usEast), small)[0]
@@ -49,7 +50,7 @@ func TestADiskThatWasTooSmallCatchesUpOnceTheDataFits(t *testing.T) {
 			}
 			w.repeatedly(func() { measure(small.cells()[0].Status().Staged) })
 			w.overhear = func(p *process, event string) { // as so small a copy takes next to no time
-				if p == small && event == "rebuilding the replica from its leader" {
+				if p == small && event == "rebuilding the replica from its leader" && !c.sudden {
 					measure(true)
 				}
 			}
@@ -59,6 +60,9 @@ func TestADiskThatWasTooSmallCatchesUpOnceTheDataFits(t *testing.T) {
 					reply := w.runCommand(via, []byte(name), partition.Slot([]byte(name)), slices.Insert(slices.Clone(words), 1, key)...)
 					w.expect(reply == "+OK\r\n" || reply == ":1\r\n", "%s gave %q", words[0], reply)
 					w.run(100 * millisecond)
+				}
+				if c.sudden {
+					w.run(15 * second)
 				}
 			}
 			w.run(60 * second)
