@@ -17,11 +17,13 @@ Models left these while testing or fixing. None has a script yet. "Seen" means t
 - Not tried: shards of several GB, `WATCH` and blocked reads across an order, and clones whose note and data were imaged at different moments.
 - Seen once each: Pebble panicked on a failed sync. Passing `EIO` on every node of two regions left them waiting for an operator, though no disk had lost anything.
 - A note that v0.7.0 wrote last has no checksum until this release first starts. A `bucket-owner` that is missing, or could not be saved, is taken for that of a folder that has never been copied, and an empty `bucket-claim` for a new folder's.
-- Seen: an `EIO` in a checkpoint stopped a node, and was not mended as damage. After `restore-folders`, an erasure's purges took 71 to 221 s on busy cores, and why there are two is not settled.
+- Seen: an `EIO` in a checkpoint stopped a node, and was not mended as damage.
 
 ## Regions and upgrades
 
 - `homestead nodes drain` exits if its node is silent for 3 s. The drain goes on.
+- `regions remove` of a misspelt name, while a node is down, blames that node. A slow start of `homestead dev` can advise `homestead found`, which it runs itself.
+- On Kubernetes, a gateway has no lasting volume for `audit_file`.
 - Seen: `TestRegionCatchesUpOverSlowLinksWithoutWaste` takes 15.5 to 18 s by its seed, and allows 17.5, so any change may fail it.
 - A new node among nodes in format 6 [still finishes that upgrade unasked](decisions/a-floor-for-formats.md), if a new gateway or an empty node joins too, or v0.8.0 is put back on its folder.
 
@@ -29,7 +31,7 @@ Models left these while testing or fixing. None has a script yet. "Seen" means t
 
 - An import's cut-over from a Homestead copies every `ONCE` id with the writes stopped. One from Redis 8 with its bundled modules always compares every key.
 - Seen: a key that has expired but has yet to be deleted makes a whole restore refuse a new cluster.
-- Chosen restores and exports still hold a user whole in memory. So does any restore, for one huge collection.
+- Chosen restores and exports still hold a user whole in memory. So does a whole restore's command, for a user's huge collections.
 - A restored copy that leaves out a standby node may dial the real one for its status.
 - Seen once, with stepped clocks: `backup create` named a moment 1 ms before the first that could be restored, so `restore --at` refused it.
 - An import without the `admin` right, into one shard and through its leader, dies with that node.
@@ -45,8 +47,6 @@ Models left these while testing or fixing. None has a script yet. "Seen" means t
 
 ## Clients, feeds and sends
 
-- An ioredis that was idle through a stop [gets two masters at a `MOVED`](bugs/clients/idle-ioredis-gets-two-masters.md), and can then reorder unawaited writes, as on Valkey. The idle step of the test of planned steps rarely fails for that. `CLUSTERDOWN` in place of that redirect has not been tried.
-- Seen once, on two crowded cores: a node that had been restarted four times in two minutes got no lead back in the next two, while its region was idle.
 - The seeded model of `route` was narrowed after failures: one uplink delays all of a client's connections alike, and a lead rests for 6 s.
 - A new primary's barrier asks every node of the region, once for each shard and connection of a Node.js client.
 - When format 7 goes, so can `Layout.Orphaned`, `Kept.Watchers`, `Clients.HasWatchers` and `Exchange.whole`.
@@ -73,6 +73,8 @@ Models left these while testing or fixing. None has a script yet. "Seen" means t
 - A gap that comes while a Go consumer's `OnGap` runs is ended by the same `StartOver`, unreported.
 - After a long stall, a request on a connection that was accepted meanwhile counts as new, and may be answered late.
 - A former leader cannot repeat its forwarded calls, so a handover while their link is stuck fails them.
+- 1,000 workers that wait on 270 queues cost six nodes [about 1.8 cores](bugs/events/shuffled-queues.md), where Valkey needs 0.18. On two cores they are refused for overload.
+- Under a flood, requests that wait at one reactor stay there when their group moves to an idle one. Under the race detector, on four cores, some reads waited over 30 s.
 - Seen at a load of 150 to 220 and a low priority: `TestEqualDisksFillTogether` and `TestARollingRestartCostsNoErrors` fail in most runs. Two separate clusters lost leases in the same seconds, so the host had stalled. Whether its disk or its processors did is not known. Both pass on quiet cores. `expectOrders` reports a client's timeout as a lost key.
 - Seen: `TestASenderThatReadsNothingMeanwhileIsNeverStuck` outlasts its 30 s under the race detector. `verify` had 18 late answers under it once, at a load of 155.
 
@@ -89,12 +91,12 @@ Models left these while testing or fixing. None has a script yet. "Seen" means t
 ## Speed
 
 - The shop's slowest writes [wait for cores](decisions/pinning.md) in the kernel, and pinning did not cure that.
+- [The shop's account](measurements/the-shops-account.md) rests on one undisturbed profile, and has none of v0.8.0 by the same rules.
+- An idle node has 10 MiB more memory than v0.8.0's, which is not traced. With `memory = "256MiB"`, the shop's busiest node peaked at 518 MiB.
+- Never timed alone: shards that stay on one reactor, a round's frames before ticks, the tiers' bit in the hash, checkpoints that are due by the log's bytes, a checkpoint's turn and its kept buffers, and an idle node's chores.
 - Without pipelines, [a hop costs 1.4 to 1.5 times the direct run](measurements/one-request-at-a-time.md#served-together) at 300,000 a second, and 1.0 to 1.3 times at half of that. Frames from several reactors are the suspect.
 - 10,000 TLS connections take over 4 s to open under load. A `GET` of 20 kB costs four to eight times as much when it is passed on.
-- `Offloads` may undo itself if a lead costs its whole share, and `TestNoRuleUndoesAnother` leaves it out.
-- `TestAPaceDoesNotStayAtItsLeastInVain` allows 10 s to settle. The test that it replaced allowed 5, and would now count 583,000 answers where it wanted 590,000.
 - Rounds cost under two cores at any rate. The runtime's monitor and idle threads make a third of the context switches, for about 3% of the CPU.
-- [Weighing reactors by processor time](decisions/reactors.md#waiting-is-not-working) and [moving leads off full machines](decisions/leads-leave-full-machines.md) have run only in models of rented machines.
 - At 3,300,000 the generator keeps 12 of 32 cores, and the nodes fill the other 20.
 - Clearing new pages is 4 to 6% of the shop's CPU, and up to three times that where a virtual machine's host has to provide them. Most are the tables', the log's and history files'.
 - A shard's structures and buffers have left the processor's cache at each wake-up, so copies run at 6 GB/s. [Loading them ahead](decisions/recycled-buffers.md#what-failed) cost more than it saved.
@@ -118,4 +120,3 @@ Models left these while testing or fixing. None has a script yet. "Seen" means t
 - Events are not compressed in the log, as effects are. A `PUBLISH` of 64 kB takes about 5 ms of CPU over twelve replicas.
 - `INFO` shows `cluster_format:7` in a gateway's first moments, so an import that starts just then takes fields' expiry for unsupported.
 - A split deletes the old copy one step at a time, at 35,000 keys a second.
-- A client that never waits for replies keeps its connection to a gateway that has started again for a third split. It probably gets `TRYAGAIN` for the new shards' slots until that is closed (5,110 of 21,166 writes in one run).
