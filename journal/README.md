@@ -173,6 +173,7 @@ This index is generated from the files' titles, by `go test ./test/manual -updat
 - [Fresh seeds find the losses without the fixes to folders](measurements/seeds-without-the-fixes-to-folders.md)
 - [Where the CPU and the p99 went](measurements/speed.md)
 - [The peak under faults, on one host](measurements/the-peak-under-faults.md)
+- [The release's figures beside its targets](measurements/the-release.md)
 - [The shop, the reference and Valkey after the second round of speed work](measurements/the-shop-and-its-peers.md)
 - [The shop beside v0.8.0](measurements/the-shop-beside-v0.8.0.md)
 - [The shop's account: v0.8.0, now and the floor](measurements/the-shops-account.md)
