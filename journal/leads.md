@@ -11,6 +11,7 @@ Models left these while testing or fixing. None has a script yet. "Seen" means t
 - Never reproduced: [a write that survives only on an absent member](bugs/replication/outranked-tail.md), and [a peer that has lost its `holders` file](decisions/twins.md).
 - A founding waits for a region that dies after helping the others to recover. `declare-lost` then does nothing, and the order does not name the region.
 - Seen in v0.7.0: just after an order, status offered `declare-lost` of the only region with data. `HS.MOVE` at a gateway was refused twice in 76 SIGTERMs.
+- A region's copy is not dropped once it is whole, so it may [outrun the disk's level](bugs/storage/a-copy-outran-the-disks-level.md) as a member's did.
 - `addProcessors` leaves `GOMAXPROCS` raised, which may add throttling under a quota.
 - Seen once: seven `MULTI`s or `HS.DO`s were answered late beside bulk pipelines, on a crowded host.
 - Seen once: when `note-stamp` could not be saved on a full data disk, status also blamed the cache.

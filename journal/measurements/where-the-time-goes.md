@@ -196,3 +196,31 @@ The mean machine had three idle cores in the burst, and the refusals came in spe
 ## The whole load, with leads that return one at a time
 
 **The question.** Half of that run's refusals came just after a node had gained several leads. Does the burst stay under 0.1% now that they return singly? The model of rented machines cannot say, as a move costs nothing in it, and twelve machines refuse nothing either way. The cluster is the same.
+
+One run of bb92b34c, which cost 175 core-hours. **It missed, and by more: the burst refused 0.25% of its writes.** No answer was wrong, with 79 million reads in the audit. The hosts took 1.2 cores of eight on average.
+
+| | Peak | Region away | Its return | Burst of ten minutes |
+|---|--:|--:|--:|--:|
+| Cores of all nodes; times the limit | 52; 4.3 | | | 101; 3.5 |
+| Write p50; p99, ms | 83; 914 | 100; 758 | 83; 643 | 95; 1,056 |
+| Read p50; p99, ms | 9; 906 | 9; 538 | 9; 667 | 12; 922 |
+| Writes refused | **0.12%** | 0.03% | **0.24%** | **0.25%** |
+| Reads refused | **0.15%** | 0.10% | **0.13%** | **0.15%** |
+| Share of time stalled: mean; worst machine | 8%; 34% | 4%; 26% | 6%; 31% | 6%; 28% |
+
+The dead region was writable after 1.7 s, and 5.4 s after it restarted. Its nodes had caught up after 37 s.
+
+One generator lost 2.6 of its six cores to its host, and could not keep its schedule. It made 53% of the refused writes and 82% of the refused reads, which count all the same. At the peak, the nodes refused only 9,000 attempts. The other nineteen generators had 0.12% of all their writes refused, so they would have missed too.
+
+| The nodes, in the burst | The last run | This one |
+|---|--:|--:|
+| Spans of 5 s in which a node had just gained two leads; three or more | 302; 151 | 149; 68 |
+| Attempts refused in those spans, millions | 3.4 | 1.2 |
+| In all other spans | 3.2 | 3.1 |
+| Handovers | 831 | 726 |
+
+So the fix did what it was for, as far as one run on other machines can show. I had guessed that this would bring the burst to about 0.1%, and had not allowed for the generators.
+
+**What is left** is mostly a host that takes 3 to 5 of a machine's eight cores, for 10 to 20 s. The node then refuses until its leads have left, and those go one every 3 s. They could go together, but each taker would then be cold for all of them, which is the bug that was just fixed. Neither that nor a third run was tried.
+
+The waits follow the stalls: in the first of these runs, a commit took 12 ms of which its sync took 2, and a write needs two. In its burst, five nodes' profiles had system calls at 15% of the CPU, waits for memory in lookups at 6%, and copies at 5%. Checkpoints took 10% and compactions 7%.

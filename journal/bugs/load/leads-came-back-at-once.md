@@ -20,6 +20,6 @@ This holds only for leads that load or starvation took away, for a minute after 
 
 **What failed.** At first it held on any machine. `TestLeadsLeaveAStarvedNodeUnlessAllAre` then failed, rightly: an idle machine took 12 s to get four leads back, where it had taken under 6.
 
-The model of rented machines shows no change, as a move costs nothing in it. That is also how the bug went unseen.
+On 48 machines, nodes then [gained several leads half as often](../../measurements/where-the-time-goes.md#the-whole-load-with-leads-that-return-one-at-a-time), and refused a third as much in those spans. The model of rented machines shows no change, as a move costs nothing in it. That is also how the bug went unseen.
 
 **Test.** `TestLeadsComeBackToABusyMachineOneAtATime`. Without the fix, all four come back in the same 100 ms.
