@@ -104,3 +104,30 @@ func (w *world) takeOverSlowly(rate, bytes int) (took time.Duration) {
 	standIn.ignores = nil
 	return w.now - healed
 }
+
+// recoverFromSmallEntries returns how long a rebooted region takes to fetch 600 writes.
+func (w *world) recoverFromSmallEntries() time.Duration {
+	back := w.reboot(w.nodesIn(usWest)...)
+	w.run(3 * second)
+	for _, home := range []topology.Region{usEast, euWest, euNorth} {
+		w.stock(home, home, "cart", 200, 1<<10, 10*millisecond)
+	}
+	w.run(3 * second)
+	back()
+	return w.await(2*recoveryTime, func() string { return w.unready(w.nodesIn(usWest)) })
+}
+
+func TestARecoveryFetchesSeveralBatchesInARoundTrip(t *testing.T) {
+	t.Parallel()
+	const limit = 5 * second
+	l := referenceLayout()
+	playOn(t, l, 1, func(w *world) {
+		took := w.recoverFromSmallEntries()
+		w.expect(took < limit, "with whole batches it took %v", took)
+	})
+	l.limits.BatchBytes = 1 << 10
+	playBug(t, "small-batches-slow-a-recovery", l, "with small batches", func(w *world) {
+		took := w.recoverFromSmallEntries()
+		w.expect(took < limit, "with small batches it took %v", took)
+	})
+}
