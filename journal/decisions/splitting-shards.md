@@ -13,7 +13,7 @@ The *mover* runs where one fixed lane of the parent is owned. Each of its steps 
 | Step | Stored in | What makes a repeat harmless |
 |---|---|---|
 | Start the child empty | The parent, afterwards | It is never done again once that is stored |
-| Copy a snapshot, and then entries | The child, with the effects | Each names the serial number that it follows, so up to 16 can be under way |
+| Copy a snapshot, and then entries | The child, with the effects | Each names the serial number [and the author](../bugs/replication/a-former-movers-step-skipped-slots.md) of the one that it follows, so up to 32 can be under way |
 | Close the range | Each of the parent's lanes | It only rises |
 | Name the end of the copy, as a handoff is named | Each of the child's lanes | It changes no data. The child then stores that it is done. |
 | Open, once every region has every close, or else 1.24 s after the last | The child | The serial number |

@@ -16,7 +16,7 @@ const (
 )
 
 // A window has the steps of a job that fill its child, and that the child is not known to have taken. Each names the
-// serial number that it follows, so those behind one that fails change nothing, and all are sent again.
+// serial number and the author of the one that it follows, so those behind one that fails change nothing, and all are sent again.
 type window struct {
 	steps  []split.Step
 	stream call.Stream
@@ -41,8 +41,9 @@ func (j *job) fill(from split.Arrival, stage split.Stage, effects []byte) {
 	if w.calls == 0 && len(w.steps) == 0 {
 		w.stream, j.arrival = call.Stream(j.env.Random()), new(from)
 	}
+	follows := from.Author
 	from.Serial, from.Author, from.Stage = from.Serial+1, j.name, stage
-	if w.steps = append(w.steps, split.Step{Op: split.Fill, Arrival: from, Effects: effects}); !w.halted {
+	if w.steps = append(w.steps, split.Step{Op: split.Fill, Arrival: from, Effects: effects, Follows: follows}); !w.halted {
 		j.offer(&w.steps[len(w.steps)-1])
 	}
 }
@@ -81,6 +82,9 @@ func (j *job) tendWindow() {
 			j.offer(&s)
 		}
 	default: // the child has gone another way, and the job goes on from there
+		if len(w.steps) > 0 {
+			j.name++ // as those may yet arrive, and must follow none of its next
+		}
 		w.steps, w.halted, w.failed = nil, false, false
 		j.advance()
 	}

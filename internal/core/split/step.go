@@ -24,7 +24,7 @@ type Op uint8
 const (
 	// Look changes nothing.
 	Look Op = iota
-	// Fill replaces the Arrival and applies Effects, if the stored Serial is the one before.
+	// Fill replaces the Arrival and applies Effects, if the stored Serial is the one before, and its Author the one that the step Follows.
 	Fill
 	// NoteBackup sets BackedUp, if the copy is still the one that Arrival.CopiedAt names.
 	NoteBackup
@@ -42,6 +42,8 @@ type Step struct {
 	// After has entries of other lanes that every replica must apply first.
 	After   lane.Vector
 	Effects []byte
+	// Follows is the author of the step before. That may not have been taken yet, and another mover's may take its number.
+	Follows uint64
 }
 
 // Since returns the format that event.Encode writes it in.
@@ -54,6 +56,7 @@ func (s *Step) Code(c *wire.Codec) {
 	s.Departure.Code(c)
 	s.After.Code(c)
 	c.Bytes(&s.Effects)
+	wire.Int(c, &s.Follows)
 	c.Require(s.Op <= Depart)
 }
 
@@ -114,7 +117,7 @@ func (l Lane) Run(tx *store.Tx, r *call.Request) (result Result, err error) {
 	taken := s.Op == Link
 	switch a := &record.Arrival; s.Op {
 	case Fill:
-		taken = l.fill(a, s.Arrival)
+		taken = s.Follows == a.Author && l.fill(a, s.Arrival)
 	case NoteBackup:
 		taken = a.Stage == Following && a.CopiedAt == s.Arrival.CopiedAt
 		a.BackedUp = a.BackedUp || taken

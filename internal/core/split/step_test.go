@@ -39,6 +39,10 @@ func TestAStepIsTakenOnlyInItsTurn(t *testing.T) {
 	fill := func(serial uint64, stage Stage) Step {
 		return Step{Op: Fill, Arrival: Arrival{Progress: Progress{Stage: stage}, Serial: serial}, Effects: putIn(9000)}
 	}
+	by := func(author, follows uint64, s Step) Step {
+		s.Arrival.Author, s.Follows = author, follows
+		return s
+	}
 	depart := func(child topology.Shard, phase Phase, effects []byte) Step {
 		return Step{Op: Depart, Departure: Departure{Child: child, Phase: phase}, Effects: effects}
 	}
@@ -50,6 +54,8 @@ func TestAStepIsTakenOnlyInItsTurn(t *testing.T) {
 		"the next":               {1, []Step{fill(1, Copying), fill(2, Following)}, true, false},
 		"a repeat":               {1, []Step{fill(1, Copying), fill(1, Copying)}, false, false},
 		"one too far":            {1, []Step{fill(1, Copying), fill(3, Copying)}, false, false},
+		"a new mover's first":    {1, []Step{by(7, 0, fill(1, Copying)), by(8, 7, fill(2, Clearing))}, true, false},
+		"behind another mover's": {1, []Step{by(8, 0, fill(1, Copying)), by(7, 7, fill(2, Following))}, false, false},
 		"a copy after the end":   {1, []Step{fill(1, Filled), fill(2, Following)}, false, false},
 		"clearing after the end": {1, []Step{fill(1, Filled), fill(2, Clearing)}, false, false},
 		"clearing after opening": {1, []Step{fill(1, Open), fill(2, Clearing)}, false, false},
