@@ -159,6 +159,7 @@ This index is generated from the files' titles, by `go test ./test/manual -updat
 - [Figures of v0.4.0 to v0.8.0](measurements/earlier-releases.md)
 - [Figures of the first design](measurements/early-figures.md)
 - [The first design on separate machines](measurements/early-scale.md)
+- [The fault scripts of the release](measurements/fault-scripts-of-the-release.md)
 - [Cutting a flat profile](measurements/flat-profile.md)
 - [Leave the kernel's scheduling alone](measurements/kernel-scheduling.md)
 - [Removing each rule](measurements/mutations.md)
@@ -655,6 +656,7 @@ This index is generated from the files' titles, by `go test ./test/manual -updat
 
 ## Bugs: replication
 
+- [A former mover's step made a split skip slots](bugs/replication/a-former-movers-step-skipped-slots.md)
 - [A call that a stray had held up was overtaken](bugs/replication/a-held-call-was-overtaken.md)
 - [`regions add` ended before the region could be a home](bugs/replication/addition-ends-too-soon.md)
 - [A bucket's reply that broke off was not asked for again](bugs/replication/broken-reply-is-not-repeated.md)
@@ -702,6 +704,7 @@ This index is generated from the files' titles, by `go test ./test/manual -updat
 - [Replaced nodes took a feed's backlog with them](bugs/replication/replaced-nodes-take-a-backlog.md)
 - [A retired replica read entries that were not on its disk yet](bugs/replication/retired-replica-reads-unsynced-entries.md)
 - [A slow leader's handover took two more of its turns](bugs/replication/slow-leaders-handover-is-slow-too.md)
+- [Small batches slow a recovery](bugs/replication/small-batches-slow-a-recovery.md)
 - [A SIGTERM amid a handback left lanes without an owner](bugs/replication/stop-amid-a-handback.md)
 - [One receiver that kept failing held up other sends](bugs/replication/stuck-receiver.md)
 - [A successor was behind its predecessor](bugs/replication/successor-behind-its-predecessor.md)
