@@ -16,6 +16,10 @@ A model read each test, script and checker that was changed, replaced or deleted
 | 469c264a | The planned steps excuse a pair of writes that ioredis sent to two masters | **It asks less, by one documented trap.** See below. |
 | 2ae6cf6b | `TestRefusalsRepeatAndReorderNothing` runs beside other tests | Its load and checks are the same. |
 | 2be482ba | The expected failure of `idle_client_meets_moved_leads.py` is now `--equal --held` | Stricter, as `--equal` and `--held` alone must now pass. |
+| 86aed49b | A helper of the tests of huge pages is shared | Its check is the same. |
+| 0ce25af9 | An expected failure whose trial is void fails the run | Stricter. |
+| 0dea49d5 | Six scripts ignore errors as they delete a cache folder, and one dials from other ports | As strict. The cut moved with the ports. |
+| 13a926a6 | `TestADiskThatWasTooSmallCatchesUpOnceTheDataFits` has a third case | Stricter. The first two run as before. |
 
 ## An outage amid a copy
 
