@@ -20,6 +20,7 @@ A model read each test, script and checker that was changed, replaced or deleted
 | 0ce25af9 | An expected failure whose trial is void fails the run | Stricter. |
 | 0dea49d5 | Six scripts ignore errors as they delete a cache folder, and one dials from other ports | As strict. The cut moved with the ports. |
 | 13a926a6 | `TestADiskThatWasTooSmallCatchesUpOnceTheDataFits` has a third case | Stricter. The first two run as before. |
+| e8cb2098 | Three pinned examples of format 8 are written anew, as a split's step has another field | As strict. No example of a released format changed. |
 
 ## An outage amid a copy
 
