@@ -12,6 +12,13 @@ Each series ran on a fresh 32-core AMD EPYC virtual machine that held the twelve
 | `noisy.json` at 200,000 | Writes 15 slower at most, and reads within 10 | 36 slower and 18, at best | **Missed** |
 | `shop-node-kill.json` at 240,000 | Nothing refused, and both limits, from 1 s after each event | The workload passes, but its worst seconds' writes take 87 to 120 | **Missed** by the second |
 | `shop-flood.json` at 472,000 | 95% of capacity served, with reads within 20 and writes within 120 | All served. One run of three is within both. | **Missed** |
+| eu-north dies and returns, with its disks or empty | Writable in 1.5 s, nothing refused after 3, and reads within 20 in the return | 1.30 to 1.37 s, nothing refused, and 5 to 11 | Met |
+| 18,000 connections without pipelines, at 500,000 | It passes | Writes 640 to 2,170, with 3 to 6 cores stolen | **Missed** |
+| `GET` over 2,000 connections | Twice Valkey a core | 0.67 to 0.84 times | **Missed** |
+| Tokens, TLS, gateways and any node | 1.3 times the direct run's CPU | Up to 1.14 for the first two. The others take 1.19 to 1.33 in pipelines, and 1.3 to 1.5 without. | **Missed** for the hop |
+| Splitting 2 GB | 100 MB/s, no wait over 1.5 s, and others' p99s hold | 57 MB/s, and 0.95 s. Others' writes go from 69 to 159. | **Missed**, but for the wait |
+| 96 nodes | Ready in 20 s, idle on 2.5 cores, a takeover in 2 s | 5 s, 3.5 to 3.7 cores, and 1.45 s | **Missed** for idle cores |
+| 0.5 and 5 GB in a shard | Time grows no faster than data, and memory not at all. 100 MB/s. | Time holds, and memory doubles. 74 to 118 MB/s. | **Missed** for memory, and the small restore |
 
 `orders.json` was [not run again](orders-beside-kvrocks.md).
 
@@ -80,6 +87,13 @@ These have 100,000 users. `noisy.json` is of 6e60427c, and took turns with `shop
 
 In the last run the slowest writes spent 15 ms in the home's beat, 13 on the way out and 18 on the way back, against 2 to 3 each without stalls. So they wait for stalled leaders, [as before](the-peak-under-faults.md#stalls).
 
+The deaths of eu-north are of d4bff4cb, at 180,000, for the workloads' own 80 s. All six passed, and nothing was refused.
+
+| | Writable after, s | Reads in the death's worst second | In the return's | Writes in the return's | Stolen |
+|---|---|---|---|---|---|
+| `shop-region-kill.json` | 1.36, 1.30, 1.32 | 130, 143, 145 | 10.9, 5.2, 5.9 | 105, 100, 191 | 0.8, 0.1, 0.1 |
+| `shop-region-wipe.json` | 1.36, 1.37, 1.33 | 155, 153, 142 | 9.1, 5.2, 5.5 | 99, 91, 92 | 1.0, 0.2, 0.1 |
+
 The next are an earlier series, in which 1a3eee8e took turns with e57bfd3e.
 
 | | 1a3eee8e | e57bfd3e |
@@ -91,3 +105,59 @@ The next are an earlier series, in which 1a3eee8e took turns with e57bfd3e.
 | `shop-flood.json` at 472,000: runs that passed | 1, and all served twice that rate | |
 | Admitted writes | 121, 115, 97 | 219, 125, 104 |
 | Admitted reads | 35.2, 29.8, 13.9 | 67, 38, 20 |
+
+## Clients that do not pipeline
+
+These are of d4bff4cb, with 100,000 users, on the same machine as eu-north's deaths. **It was robbed whenever it was busy, until the last ten runs,** and there was no time for another.
+
+| The reference at 500,000 over 18,000 connections, after 10 s of warm-up | First | Second | Third |
+|---|--:|--:|--:|
+| Stolen | 5.6 | 3.1 | 5.3 |
+| Reads; writes | 2,079; 2,171 | 567; 641 | 1,120; 1,187 |
+| Refused | 0.5% | None | 0.1% |
+| Nodes' cores, beside the generator's 10 | 13.6 | 14.1 | 13.6 |
+
+So this load has no margin for lost cores. With under one stolen, [one run of three passed](one-request-at-a-time.md#served-together).
+
+`tools/unpipelined/run.py --turns 3` ran just after each. A `GET` took 18.3, 18.1 and 16.1 µs against Valkey's 13.5, 14.3 and 13.4, by the medians. Turn by turn, that is 0.67, 0.80 and 0.84 times its rate a core. Our turns ranged from 13 to 23 µs, and stolen time was not recorded. [An Intel Xeon](one-request-at-a-time.md#served-together) gave 1.0 to 1.35.
+
+Each way in ran for only 8 s, to compare CPU. The ratio is of the third runs, from which nothing was stolen.
+
+| | Cores of nodes and gateways | Ratio | Reads | Writes | Stolen |
+|---|---|--:|---|---|---|
+| **Pipelined, at 400,000:** direct | 5.1, 5.1, 4.8 | | 3.4, 3.4, 3.0 | 73, 73, 73 | 0.1, 0.1, 0 |
+| `--read session` | 5.8, 5.6, 5.0 | 1.04 | 12.5, 5.7, 3.5 | 87, 75, 73 | 1.9, 0.4, 0 |
+| `--tls` | 5.6, 5.6, 5.2 | 1.08 | 9.0, 5.4, 3.8 | 83, 75, 73 | 2.0, 0.4, 0 |
+| `--gateways` | 6.5, 6.3, 5.7 | 1.19 | 10.7, 6.2, 5.3 | 84, 77, 75 | 1.9, 0.6, 0 |
+| `--any-node` | 6.8, 6.6, 6.4 | **1.33** | 10.7, 6.9, 6.4 | 84, 76, 76 | 1.8, 0.4, 0 |
+| **Over 10,000 connections, at 300,000:** direct | 9.6, 9.9, 8.8 | | 1,438, 1,205, 6.4 | 1,484, 1,247, 75 | 8.0, 8.3, 0 |
+| `--read session` | 9.8, 10.3, 8.3 | 0.94 | 59, 129, 5.3 | 121, 191, 73 | 1.8, 4.3, 0 |
+| `--tls` | 9.6, 9.5, 9.4 | 1.07 | 4,135, refused, 40 | 4,186, refused, 102 | 0.6, 2.9, 0 |
+| `--gateways` | 14.2, 13.8, 13.4 | **1.52** | 57, 571, 8.4 | 122, 622, 76 | 3.7, 7.6, 0 |
+| `--any-node` | 13.5, 12.9, 13.2 | **1.50** | 27, 703, 6.5 | 93, 754, 75 | 2.4, 7.2, 0 |
+
+TLS without pipelines refused 0.8% and 9% in its first two runs, and missed in the third. Its connections may still have been opening after the warm-up of 6 s, but that was not traced.
+
+## Growth
+
+These are of d4bff4cb on that machine too, with folders in memory. They are benchmarks of `test/cluster`, with `-benchtime 1x`. **There was time for two runs of the first, and one of each other.** Under 0.7 cores were stolen.
+
+`ManyNodes` had 96 nodes with 512 shards ready in 5.5 and 5.1 s. They idled on 3.65 and 3.46 cores, and a dead region's users were written after 1.45 and 1.44 s.
+
+`Split -megabytes 2000` copied the half that moves in 17.4 s, or 57 MB/s. It ended 58 s after the new shard opened.
+
+| | Before | Copying and switching | Deleting |
+|---|--:|--:|--:|
+| Writes; reads, of keys that stay | 69; 1.6 | 159; 20 | 70; 2.9 |
+| The longest without a write, ms: keys that stay; keys that move | 124; 125 | 471; 951 | 131; 192 |
+
+| `Backup/folder -shards 1`, with 1 GiB of `memory` | 0.5 GB | The largest node, MiB | 5 GB | The largest node, MiB |
+|---|--:|--:|--:|--:|
+| Filling | 5.6 s | 821 | 52 s | 1,950 |
+| A start after kills | 0.94 s | 459 | 0.94 s | 406 |
+| A rebuild | 2.8 s | 483 | 13.6 s | 1,086 |
+| A backup | 118 MB/s | 691 | 115 MB/s | 1,656 |
+| One user's restore | 0.12 s | 691 | 0.19 s | 1,316 |
+| A whole restore | 74 MB/s | 958 | 105 MB/s | 2,019 |
+
+The smaller data does not fill `memory`, which is some of that growth. The larger stays just within twice `memory`. The command itself took 113 to 116 MB.
