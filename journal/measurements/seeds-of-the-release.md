@@ -1,12 +1,22 @@
 # The release's fresh seeds
 
-`TestSeeds` ran on seeds that no earlier run had used, at the lowest priority beside other work.
+`TestSeeds` ran on seeds that no earlier run had used, at the lowest priority beside other work. That left them little processor time, so far fewer ran than the 100,000 that were planned. None lost a write or gave a wrong answer. Some bugs show in only one seed of 200,000, so that rules out little.
+
+| Code | From seed | Seeds | Failed |
+|---|--:|--:|--:|
+| 1a3eee8e | 20000000 | 18,000 | 2 |
+| 4cb82270 | 23000000 | 15,000 | 0 |
+| d4bff4cb | 26000000 | 14,000 | 1 |
+
+The seeds of splits ran apart, and are not counted here. One of those did find a loss, which b4df48ab fixes.
 
 ## Seeds that failed
 
 | Seed | Code | Complaint | Cause | Outcome |
 |---|---|---|---|---|
 | 20013036 | 1a3eee8e | One node's fault held users up for 5.05 s, where 5 are allowed | The check's. It timed a new member's copy, and no user waited. | The check is replaced. |
+| 20017176 | 1a3eee8e | The same, for 8.8 s | The same, from a disk that took 1.2 s. No request failed. The slow node also got its lead back for a second, once its rest was over. | It passes the new check, whose requests show the slow disk sooner. |
+| 26008850 | d4bff4cb | A cell was still moving after 30 s | It needed 30.16 s, of which it spent 19 [fetching batches of 1 KiB](../bugs/replication/small-batches-slow-a-recovery.md). | Open |
 
 ## A check that timed a copy
 

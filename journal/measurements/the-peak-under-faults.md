@@ -1,5 +1,37 @@
 # The peak under faults, on one host
 
+## The release's misses, and their causes
+
+[The runs](the-release.md#under-faults) are three of each. The causes come from those and from the earlier runs below.
+
+| Aim | Result | Cause |
+|---|---|---|
+| With stalls, writes are at most 15 ms slower, and reads within 10 | Missed: 36 ms slower and 18, at best | [Every leader still stalls](#stalls), for 2 or 5% of the time, and for 20% until its leads have left after 10 to 16 s. That start counts in a run's p99. The slowest writes spent 46 ms waiting for the home's beat and on the two ways, against under 10 without stalls. |
+| At twice capacity, admitted reads are within 20 ms and writes within 120 | Missed in two runs of three: reads 35, 30 and 14, and writes 121, 115 and 97 | [Twice the rate that passes can still be carried](#twice-capacity), so all of it is served and none is paced. The waits are those of nearly full processors. |
+| From 1 s after a node's death or return, both limits hold | Missed: the worst second's writes took 87 to 120 ms while it was away, and 103 to 120 in its return | Not traced in these runs. While it is away, two nodes do the work of three, and a commit has no second follower to turn to. In its return it catches up under load, and a handover still costs a second round trip for users with a write under way, and for other regions' writes. A second without any fault has had 88 ms. |
+| A dead region is writable in 1.5 s, and its return keeps reads within 20 ms | Met in all six: 1.30 to 1.37 s, nothing refused, and 5 to 11 ms | |
+| The whole load refuses under 0.1% in any phase | Missed: 0.18% of the burst's writes in one run, and 0.25% in a second, which missed in other phases too | A host takes half of a machine for 10 to 20 s, and its node refuses until its leads have left. In the first run leads also came back all at once, and in the second a robbed generator made half of the refused writes. [The runs](where-the-time-goes.md#the-whole-load-with-room-on-each-machine) have the figures. |
+
+## The scripts
+
+These ran on six or eight cores of a host whose other cores and disk were full. The first four, which are not in this repository, were written for the problems that these aims came from. No run gave a wrong answer.
+
+| Script | Passed | Figures |
+|---|---|---|
+| `flood_makes_reads_wait.py` | 4 of 5 | The best second's median read took 1,029, 75, 35, 11 and 65 ms, of 100 allowed. |
+| `callers_return_at_once.py` | 1 of 1 | The return refused nothing, and its worst second's read p99 was 112 ms. |
+| `busy_seller_delays_others.py` | 1 of 1 | Another seller's sends took 0.7 s. 9,360 of 180,000 checkouts were refused, and the rest ran once. |
+| `paused_region_is_ready_late.py` | 1 of 1 | 5.2 s, of 11 allowed |
+| In `test/faults/load`: `flood_on_many_shards.py`, `region_returns.py`, `rolling_restart.py`, `stalling_nodes.py`, `starved_node.py`, `throttled_node.py` and `twice_the_load.py` | 1 of 1 each | |
+| `leads_leave_noisy_machines.py` | 1 of 2 | It failed while work of the lowest priority filled its cores. No lead goes to a machine that is 75% taken, by whatever. |
+| `node_faults.py`, in its three forms | None of 7 | See below. |
+
+**The flood's failure** came while builds and simulations crowded the host. The nodes then mostly used 2.5 to 2.8 of their three cores, and answered 363,000 reads a second where the other runs answered about 600,000. So reads alone exceeded the processors, and [those still queue for a second](../decisions/pacing-a-flood.md#what-is-left). The generator sent only 70% of its load. Even the runs that pass have admitted read p99s of 460 to 980 ms. In all five, some refusals said `batch too long` and not `overloaded`: 894 to 26,970 of them.
+
+**`node_faults.py`** was void in four runs on the shared disk, as no rate passed without faults. With its folders in memory, each form refused nothing, but had 4 to 10 seconds of 61 outside the limits, some of them before any fault. A run without faults had 6. So this host cannot judge it, and it has yet to pass on this release.
+
+## The first runs
+
 `shop.json` with 100,000 users, twelve nodes, six shards and emulated disks, at b4420fcc. The host had 32 quiet cores, and 400,000 operations a second were taken for its capacity. Each row is one run, where the aims ask for three.
 
 | Workload and rate | Aim | Result | |
