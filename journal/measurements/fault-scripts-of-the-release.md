@@ -1,6 +1,6 @@
 # The fault scripts of the release
 
-Models ran all of [`test/faults`](../../test/faults/README.md) on 1a3eee8e, once each. The host had 32 cores, and ran builds and simulation seeds meanwhile. Each script had about one core, where `run.py` gives it four by default. None showed a lost write or a wrong answer that `failing.txt` does not list.
+Models ran all of [`test/faults`](../../test/faults/README.md), and all but `load/` on 1a3eee8e, once each. The host had 32 cores, and ran builds and simulation seeds meanwhile. Each script had about one core, where `run.py` gives it four by default. None showed a lost write or a wrong answer that `failing.txt` does not list.
 
 ## The first run
 
@@ -33,6 +33,20 @@ A case is a script, or one of its variants.
 | upgrade | 7 | 7 | | |
 | All but load | 727 | 674 | 36 | 17 |
 
+The 11 cases of `load/` need eight quiet cores, and [ran apart](the-peak-under-faults.md#the-scripts). Seven passed, and `leads_leave_noisy_machines.py` did in one run of two. **The three forms of `node_faults.py` passed in none of seven runs,** and only one of them is listed as failing. The host missed their limits without faults too, so it cannot judge them.
+
+## Later runs
+
+These leave out backup, clients, events, field, import, load, restore and user, which did not run again in full.
+
+| Code | Cases | Passed | Failed as expected | Failed |
+|---|---|---|---|---|
+| 6e60427c | 131, of 15 folders | 128 | 2 | 1 |
+| d4bff4cb | 344, of all 20 other folders | 330 | 7 | 7 |
+| b4df48ab, after a fix to splits | The five of those seven that lacked CPU, alone on eight cores, and four scripts of splits, one of them in events | 9 | | |
+
+The other two of the seven were races in the scripts, and passed once those were mended.
+
 ## Each failure's cause
 
 ### Bugs, now fixed
@@ -63,7 +77,7 @@ These are unchanged.
 | `guards/trickled_batch_shuts_others_out.py` | 95 of 2,500 writes ended in `UNKNOWN`. | Passed on eight cores. |
 | `guards/wide_deletes_crawl.py` | Up to 3 of 8 requests had no answer in 60 s. | Passed on eight cores. |
 | `operator/many_shards_are_ready_late.py` | 128 shards took 27 s or more, where 15 are allowed. | Passed on eight cores. |
-| `operator/regions_come_and_go.py` | With 15 nodes, one run had 0.2% refused, where 0.1% is allowed. Another had five answers after more than 1.8 s. | Passed twice on eight cores. |
+| `operator/regions_come_and_go.py` | With 15 nodes, one run had 0.2% refused, where 0.1% is allowed. Another had five answers after more than 1.8 s. | Passed 3 of 3 on eight cores. |
 | `requests/read_of_many_expired_keys_stalls_the_shard.py` | Up to eight elections. | Passed on eight cores. |
 | `threads/large_read_behind_a_write_stalls_others.py` | An election, or a wait of over 250 ms, in 5 runs of 11. | Passed 16 of 16 on four cores, as v0.8.0 did. |
 | `events/bulk_load_outruns_a_feed.py`, `feed_backlog_collapses_a_link.py`, `busy_receivers_under_faults.py` | A load was refused, or a split timed out, beside a build. | Each passed on four cores, and on one without the build. |
@@ -73,7 +87,7 @@ These are unchanged.
 
 ### Not explained
 
-`operator/second_upgrade_waits_for_folders.py` once failed to build v0.5.0, and the compiler's message was not kept. It then built and passed four times. A failed build now shows its message.
+`operator/second_upgrade_waits_for_folders.py` once failed to build v0.5.0, and the compiler's message was not kept. It then built and passed four times in a row. A failed build now shows its message.
 
 ## What the run changed in the runner
 
