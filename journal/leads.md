@@ -9,6 +9,7 @@ Models left these while testing or fixing. None has a script yet. "Seen" means t
 - A node that returns to its first machine, and is killed within 250 ms of learning so, may take itself for a clone.
 - The rebuild of a damaged leader from another region has no model, and waits while a third region is down.
 - Never reproduced: [a write that survives only on an absent member](bugs/replication/outranked-tail.md), and [a peer that has lost its `holders` file](decisions/twins.md).
+- Seen in one seed: a recovering cell's lanes fetched one or two at a time, where the link's window allows four.
 - A founding waits for a region that dies after helping the others to recover. `declare-lost` then does nothing, and the order does not name the region.
 - Seen in v0.7.0: just after an order, status offered `declare-lost` of the only region with data. `HS.MOVE` at a gateway was refused twice in 76 SIGTERMs.
 - A region's copy is not dropped once it is whole, so it may [outrun the disk's level](bugs/storage/a-copy-outran-the-disks-level.md) as a member's did.
@@ -91,6 +92,8 @@ Models left these while testing or fixing. None has a script yet. "Seen" means t
 
 ## Speed
 
+- `load/node_faults.py` [has not passed on this release](measurements/the-peak-under-faults.md#the-scripts), and needs a quiet host and disk.
+- Holders on full machines can still [give a node two or three leads at once](reviews/leads-and-the-pace.md#leads-that-come-back-one-at-a-time).
 - The shop's slowest writes [wait for cores](decisions/pinning.md) in the kernel, and pinning did not cure that.
 - [The shop's account](measurements/the-shops-account.md) rests on one undisturbed profile, and has none of v0.8.0 by the same rules.
 - An idle node has 10 MiB more memory than v0.8.0's, which is not traced. With `memory = "256MiB"`, the shop's busiest node peaked at 518 MiB.
@@ -120,4 +123,5 @@ Models left these while testing or fixing. None has a script yet. "Seen" means t
 - Seen once on a very crowded host: `UNKNOWN` for a small `PUBLISH` behind four of 8 MB. Four more tries gave none.
 - Events are not compressed in the log, as effects are. A `PUBLISH` of 64 kB takes about 5 ms of CPU over twelve replicas.
 - `INFO` shows `cluster_format:7` in a gateway's first moments, so an import that starts just then takes fields' expiry for unsupported.
+- The model of a split has one step under way for each mover, and so [missed a loss](bugs/replication/a-former-movers-step-skipped-slots.md). No test has a mover give up steps that arrive later.
 - A split deletes the old copy one step at a time, at 35,000 keys a second.
