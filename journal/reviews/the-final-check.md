@@ -4,7 +4,28 @@ A tester who wrote none of Homestead, and changed none of it, listed its promise
 
 ## The runs on the release
 
-These have yet to run. The runs before them are [below](#before-the-last-fix).
+Eight runs on `b4df48ab`, built with `-pgo=auto`, had **10,837,071 requests, 199 faults and 156 rules.** The faults include 15 splits, and subscribers got 553,648 messages. **No write was lost, and no answer was wrong or out of order. One answer was late, which failed its run.**
+
+Each run had eight quiet cores and a fresh seed. No rule was marked as known, and no run was repeated. Two more were planned, and did not start for lack of time.
+
+| Seed | Shards | Mainly | Requests | Faults | Broken |
+|---|---|---|--:|--:|---|
+| 9001 | 3 to 12 | Drawn by the seed: damage, twins, pauses and cuts between processes | 1,421,077 | 18 | None |
+| 9002 | 3 to 6 | One fault at a time, a split by itself, and two dead regions | 1,588,894 | 9 | `answer-within-1.8s`, once |
+| 9003 | 2 to 8 | Power cuts that lose what was not synced, and writes left on one disk | 1,080,582 | 42 | None |
+| 9004 | 6 to 12 | Drawn by the seed, with values of up to 8 MiB | 1,281,752 | 13 | None |
+| 9101 | 2 to 8 | Splits while a region is cut off or wiped, a storm, and a `vouch` | 1,181,453 | 75 | None |
+| 9102 | 1 to 16 | Four splits, each amid paused nodes | 1,441,767 | 13 | None |
+| 9103 | 3 to 6 | Full disks, a flood amid handovers, and a `declare-lost` | 1,599,031 | 15 | None |
+| 9104 | 3 to 12 | Drawn by the seed: all nodes killed and paused, twins and wipes | 1,242,515 | 14 | None |
+
+**The late answer** came 3.2 s after the reply before it, and was right. It was a `ONCE` write in a nameless client's pipeline of 131 kB, at a gateway whose region and one other were dead. The dates in the replies' tokens show that the connection started no request for 1.7 s, and that the answer came 1.5 s after it went on. That fits a [second round](../bugs/load/late-answers.md#two-causes-that-need-no-shortage-of-processors), which the manual allows such a pipeline and this rule does not. No log records a round, so the cause is inferred.
+
+456,581 requests had no known outcome. One broken connection can leave a pipe of 34,000 so. The rules of order and of running once still hold such writes to the final order.
+
+Five rules met no case: `large-values-spare-others`, `link-busy-only-if-large`, the two `too-large-*`, and `lost-region-needs-nobody`.
+
+**The checker was itself checked.** The record of seed 8402 was forged in 188 ways, at least one for each of its 162 rules. Each forgery was rejected by the rule that it broke.
 
 ## Method
 
@@ -62,10 +83,15 @@ These ran on four to eight cores of a crowded host. Every run had a split or mor
 | 8301 | `53abf1fb` | 1 to 8 | 392,439 | 10 | Six answers took up to 2.6 s. Their node logged that it had stood still for 2.2 s, and a sync as long. |
 | 8303 | `53abf1fb` | 2 to 8 | 318,852 | 6 | None |
 | 8304 | `53abf1fb` | 2 to 8 | 520,740 | 117 | None |
+| 8401 | `d6cd4bdf` | 1 to 16 | 172,097 | 16 | None |
+| 8402 | `d6cd4bdf` | 3 to 6 | 268,763 | 3 | None |
+| 8501 | `0dea49d5` | 3 to 12 | 615,904 | 5 | None |
 
 **The messages out of order were a real bug.** A region was cut off during a split. As it caught up, a new subscriber to a pattern heard a channel's new messages from the new shard, mixed with older ones from the old shard. `d4bff4cb` mends it. `events/split_reorders_a_patterns_messages.py` failed three times of three before that, and has passed since, also with slower links and four nodes in a region.
 
-A script also tried the new way in which `restore --on-nodes` leaves a shard to its command. The backup spanned a split, and had hashes of up to 19 MB with expiring fields. It was restored into 1, 3 and 4 shards while a node was killed, and once the command too. Each restore was exact.
+**These runs missed a loss.** All their commits could [skip slots in a split](../bugs/replication/a-former-movers-step-skipped-slots.md), which the simulation found in about one seed of 10,000. So a few dozen splits that pass say little about races that rare, and do not prove that fix.
+
+A script also tried the new way in which `restore --on-nodes` leaves a shard to its command. The backup spanned a split, and had hashes of up to 19 MB with expiring fields. It was restored into 1, 3 and 4 shards while a node was killed, and once the command too. All four restores that finished were exact. A fifth rightly refused to end without `--others-stopped`, as its first run had been killed.
 
 ## Not checked
 
