@@ -4,6 +4,7 @@ Each series ran on a fresh 32-core AMD EPYC virtual machine that held the twelve
 
 | Run | Target | Result | |
 |---|---|---|---|
+| `shop.json` at 400,000 | Twice v0.8.0 a core. Writes within 75 and reads within 5, in every 10 s. | 1.70 times. 76 to 80, and 5.1 to 6.9. It passes its own limits. | **Missed** |
 | `tools/compare` at 1,100,000 | Above Valkey a core, then twice | 1.00 times | **Missed** |
 | The reference at 3,300,000 | It passes | 5 to 19% of writes refused. At 2,200,000, writes take 80.2 to 118. | **Missed** |
 | `tripled.json` at 1,100,000 | It passes | Writes 86 to 93, and reads 13 to 20 | **Missed** |
@@ -21,6 +22,17 @@ Each series ran on a fresh 32-core AMD EPYC virtual machine that held the twelve
 | 0.5 and 5 GB in a shard | Time grows no faster than data, and memory not at all. 100 MB/s. | Time holds, and memory doubles. 74 to 118 MB/s. | **Missed** for memory, and the small restore |
 
 `orders.json` was [not run again](orders-beside-kvrocks.md).
+
+## The shop
+
+b4df48ab took turns with 0f80ce17, which is v0.8.0 with emulated disks, at 400,000 with 100,000 users. Nothing was refused. [The account](the-shops-account.md) has the profile beside the floor, and six more runs, of which five were robbed and failed.
+
+| | Operations a core | Cores | Writes in the worst 10 s | Reads, likewise | Stolen | Passed |
+|---|---|---|---|---|---|---|
+| b4df48ab | 58,500, 54,300, 57,800 | 7.5, 8.0, 7.6 | 77.0, 79.6, 76.2 | 6.0, 6.9, 5.1 | 0, 0.02, 0 | 3 |
+| 0f80ce17 | 27,700, 34,000, 35,100 | 15.7, 12.8, 12.4 | 390, 89.5, 93.0 | 74.6, 13.1, 11.6 | 0.07, 0.59, 0.03 | 0 |
+
+That is 1.70 times by the medians, and 1.64 times the earlier build's best run. An [earlier series](the-shop-and-its-peers.md) had one run at 82 ms, so the margin is thin.
 
 ## Beside the baseline and Valkey
 

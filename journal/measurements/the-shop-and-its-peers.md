@@ -1,6 +1,6 @@
 # The shop, the reference and Valkey after the second round of speed work
 
-All ran on 32-core virtual machines that did nothing else, in turns with 0f80ce17, which is v0.8.0 with emulated disks. [The manual](../../docs/reference/performance.md) has the commands, and the latest rows. Its shop is of c805b908, and its reference and Valkey of 3a74a240.
+All ran on 32-core virtual machines that did nothing else, in turns with 0f80ce17, which is v0.8.0 with emulated disks. [The manual](../../docs/reference/performance.md) has the shop's command, and [the release's figures](the-release.md) are later.
 
 | `shop.json` at 400,000, 60 s | Operations a core | The baseline's | Write p99 in the worst 10 s, ms | Read p99 |
 |---|---|---|---|---|
