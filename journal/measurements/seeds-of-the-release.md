@@ -7,8 +7,9 @@
 | 1a3eee8e | 20000000 | 18,000 | 2 |
 | 4cb82270 | 23000000 | 15,000 | 0 |
 | d4bff4cb | 26000000 | 14,000 | 1 |
+| b4df48ab, the final code | 27000000 | 2,400 | 0 |
 
-The seeds of splits ran apart, and are not counted here. One of those did find a loss, which b4df48ab fixes.
+The two tests of splits ran 12,300 more, of 20,000 that were planned, and 2,500 of those on the final code. One found [a recovery that never ended](../bugs/replication/recovery-froze-and-thawed-for-ever.md). One among some further seeds found [a loss](../bugs/replication/a-former-movers-step-skipped-slots.md). Both are fixed, but at that rate a bug as rare could well be left.
 
 ## Seeds that failed
 
