@@ -92,6 +92,7 @@ Models left these while testing or fixing. None has a script yet. "Seen" means t
 
 ## Speed
 
+- Scripts of a flood and of a region's return [failed on the final code](measurements/the-peak-under-faults.md#the-scripts), five at a time on one host. They had mostly passed before, and the cause is not traced.
 - `load/node_faults.py` [has not passed on this release](measurements/the-peak-under-faults.md#the-scripts), and needs a quiet host and disk.
 - Holders on full machines can still [give a node two or three leads at once](reviews/leads-and-the-pace.md#leads-that-come-back-one-at-a-time).
 - The shop's slowest writes [wait for cores](decisions/pinning.md) in the kernel, and pinning did not cure that.

@@ -28,6 +28,8 @@ These ran on six or eight cores of a host whose other cores and disk were full. 
 
 **The flood's failure** came while builds and simulations crowded the host. The nodes then mostly used 2.5 to 2.8 of their three cores, and answered 363,000 reads a second where the other runs answered about 600,000. So reads alone exceeded the processors, and [those still queue for a second](../decisions/pacing-a-flood.md#what-is-left). The generator sent only 70% of its load. Even the runs that pass have admitted read p99s of 460 to 980 ms. In all five, some refusals said `batch too long` and not `overloaded`: 894 to 26,970 of them.
 
+**On the final code, two of them failed.** Five ran side by side, on six cores each of an otherwise idle host. The flood failed three times of three, with median reads of 178 to 204 ms, and 450,000 to 490,000 reads a second answered. `callers_return_at_once.py` had 25,939 requests refused from the return on. The busy seller passed. Five floods and clusters at once may have slowed each core, as in the failure above, but that is not shown. Nor is it ruled out that the pace's quicker rise, or another late change, is the cause.
+
 **`node_faults.py`** was void in four runs on the shared disk, as no rate passed without faults. With its folders in memory, each form refused nothing, but had 4 to 10 seconds of 61 outside the limits, some of them before any fault. A run without faults had 6. So this host cannot judge it, and it has yet to pass on this release.
 
 ## The first runs
